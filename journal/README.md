@@ -281,6 +281,7 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [figures-of-release-0.6](runs/figures-of-release-0.6.md) | Every run behind the manual's figures. |
 | [cost-of-the-fixes-0.7](runs/cost-of-the-fixes-0.7.md) | The main job with a million meters, in turn with release 0.6. |
 | [testers](runs/testers) | What three testers found in release 0.6, what held, and their leads. |
+| [excuses-in-the-tests-0.7](runs/excuses-in-the-tests-0.7.md) | What the tests let pass, and which of those allowances were narrowed. |
 | `runs/check-of-*-0.7.md` | Other testers' checks of the fixes in release 0.7, and of the tests that changed. |
 
 ## Bugs

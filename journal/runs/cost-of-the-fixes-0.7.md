@@ -15,6 +15,18 @@ Every audit was clean, and no report was refused.
 The third run of 0.6 was short of CPU. In the other two pairs the fixes cost about 2% of CPU, which is within the spread of the runs.
 The whole command took 3 to 12 s longer. In two runs it waited longer for the second passes after the import, which was not traced.
 
+The same was done for a3dd6f19, which has the fixes of erasure, kept frames, blind repair and meters' accounts, with the new seeds 82400 to 82402. Every audit was clean.
+
+| measure | 0.6 | a3dd6f19 |
+|---|---|---|
+| Recovered | 98.9, 99.0 and 98.9% | 99.0, 99.0 and 98.9% |
+| CPU for each report, µs | 38.9, 38.9 and 45.3 | 38.8, 45.6 and 37.9 |
+| A node's most memory, MB | 1,458, 1,135 and 1,418 | 1,290, 1,416 and 1,221 |
+| Delivery at p99, ms | 185, 183 and 192 | 184, 188 and 183 |
+| Failover, ms | 274, 262 and 296 | 217, 270 and 281 |
+
+The two runs near 45 µs were short of CPU. These runs show no cost.
+
 This job has no agent, forwarder or `sync`, so it says nothing of their fixes. It was not run with 27 million meters.
 
 ## The testers' scripts
