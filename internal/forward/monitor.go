@@ -27,7 +27,9 @@ type Counts struct {
 	due                 atomic.Uint64 // forwarded reaches this once the target takes one more of the readings that it was given
 }
 
-func (c *Counts) offer()             { c.due.Store(c.forwarded.Load() + 1) }
+// Offer says that the target has been given a reading, so it has stalled unless it takes one.
+func (c *Counts) Offer() { c.due.Store(c.forwarded.Load() + 1) }
+
 func (c *Counts) awaitsTarget() bool { return c.forwarded.Load() < c.due.Load() }
 
 // Monitor is a forwarder's probe.Subject, whatever its target. It goes by the cluster's word on what waits.

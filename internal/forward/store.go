@@ -332,7 +332,7 @@ func (f *storer) write(ctx context.Context, conn StoreConn, read client.Cursors,
 		if err != nil {
 			return err
 		}
-		f.Counts.offer()
+		f.Counts.Offer()
 		err = filter.apply(ctx, group)
 		held := rereader{f.feed, f.Log, &f.rereadNote}.hold(group, waiting.drainedAt)
 		if err == nil {

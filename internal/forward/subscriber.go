@@ -291,11 +291,11 @@ func (s *Subscriber) drain(ctx, work context.Context, book *tracker) {
 }
 
 // awaitsAnswers reports whether readings are under way, and offers them anew. A target that keeps to a pace
-// answers for minutes after it was given the last, and a stall must show in that time too, even if all that wait are set aside.
+// answers for minutes after it was given the last, and a stall must show in that time too.
 func (s *Subscriber) awaitsAnswers(book *tracker) bool {
 	underWay := book.underWay()
-	if underWay || s.queued() > 0 {
-		s.Counts.offer()
+	if underWay {
+		s.Counts.Offer()
 	}
 	return underWay
 }
@@ -390,7 +390,7 @@ func (s *Subscriber) sendPortion(ctx context.Context, conn Conn, items []*Item) 
 			return items, err
 		}
 	}
-	s.Counts.offer()
+	s.Counts.Offer()
 	err := conn.Send(ctx, due)
 	if errors.Is(err, errUnchecked) || errors.As(err, new(*BusyError)) { // a replay goes on after that, and the rest must not pass what was held back
 		rest = slices.DeleteFunc(slices.Clone(items), func(p *Item) bool { return p.Fate() != Unsent })

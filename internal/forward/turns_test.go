@@ -149,7 +149,7 @@ func (c *crew) reach(ctx context.Context, h *hand) error {
 func (c *crew) forward(ctx context.Context, h *hand, from Source) error {
 	c.do(func() { c.holders++; h.jobs++; from.Post.begin(c.holders) })
 	for pass(ctx, 100*time.Millisecond) {
-		if from.Counts.offer(); c.isDown(h) {
+		if from.Counts.Offer(); c.isDown(h) {
 			pass(ctx, longestPause)
 		} else {
 			from.Counts.forwarded.Add(1)

@@ -11,4 +11,4 @@ So one answer after the last was given hid any later stall, and the forwarder ne
 
 **Test.** `TestAStandbyRelievesAForwarderThatLosesItsWayInAPacedBacklog`.
 
-**It came back.** The fix for [registered-gateway-stalls-forwarding](registered-gateway-stalls-forwarding.md) set such readings aside, and the watch for stalls did not count those. The test above failed in a run of the whole suite. Queued readings now count too.
+**It came back.** The fix for [registered-gateway-stalls-forwarding](registered-gateway-stalls-forwarding.md) set such readings aside, and the watch for stalls did not count those. The test above failed in a run of the whole suite. A queued reading now counts as offered whenever it is sent.

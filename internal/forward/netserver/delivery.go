@@ -255,6 +255,9 @@ func (f *outbound) Sent(now time.Time) {
 	if f.item.Fate() == forward.Unsent {
 		f.setFate(forward.Sent)
 	}
+	if f.queued && f.server.counts != nil { // no round awaits its answer, so nothing else would notice a stall
+		f.server.counts.Offer()
+	}
 	f.server.fates.Unlock()
 	if s := f.server; now.Sub(f.firstSent) > time.Second && !s.pusher.AnsweredSince(now.Add(-max(probeFor, s.pusher.Patience()))) {
 		s.downNote.Do(func() { s.log.Warn("the network server does not answer; trying again", "address", s.pusher.Address) })

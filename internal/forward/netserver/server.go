@@ -56,6 +56,7 @@ type Server struct {
 	queued      int                  // those of them that a stop waits for
 	stranded    [everywhere]*errands // by where they have been searched for; nil if there is no audit feed to search
 	aged        *errands             // nil if there is no feed to read again
+	counts      *forward.Counts      // nil until Run
 	// withheld has the deliveries of each shard that cannot be asked about erasures.
 	withheld map[uint32][]*delivery
 	searches int // stranded deliveries whose copies are being looked up
@@ -116,6 +117,9 @@ func (s *Server) Run(ctx context.Context, from forward.Source) error {
 	if err := s.begin(ctx, from); err != nil {
 		return err
 	}
+	s.fates.Lock()
+	s.counts = from.Counts
+	s.fates.Unlock()
 	both, ctx := errgroup.WithContext(ctx)
 	readings := &forward.Subscriber{Source: from, Target: s, DropsOvertaken: true, Behind: s.behind, Hurry: s.hurry, Queued: s.countQueued}
 	both.Go(func() error { return readings.Run(ctx) })
