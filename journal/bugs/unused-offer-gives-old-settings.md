@@ -12,6 +12,7 @@ The same comparison showed that a pending session follows no change of `frame_ve
 
 **Fix.** A pending session now follows the settings that a join brings, as it follows any other change of those that it shared. And the look-up puts pending sessions first, so that a confirmed one is the model.
 
-**What remains.** `removed-meter-takes-offers-settings`: a removal forgets which session was pending. So an unused offer that was given settings of its own is still the model for a removed meter that returns with none.
+**Removed meters.** `removed-meter-takes-offers-settings` remained, since a meter's home forgets at a removal which session was pending. But the offer's shard notes beside which session it stood, and the look-up now asks it, for a removed meter with several sessions.
+That takes one more command for each shard, in a call that brings back such a meter.
 
-**Test.** `TestAnOfferThatWasNeverUsedGivesNoSessionItsSettings`, and the script of this name.
+**Tests.** `TestAnOfferThatWasNeverUsedGivesNoSessionItsSettings`, `TestARemovedMeterReturnsWithTheSettingsOfItsLastCurrentSession`, and the script of this name.

@@ -37,7 +37,34 @@ func (g Registry) lookUp(ctx context.Context, meters []*api.Meter) (knownMeters,
 	}
 	// A shard takes a pending session for a current one, and the last of those is a meter's model.
 	pending := slices.DeleteFunc(slices.Clone(listed), func(ref *control.SessionRef) bool { return !ref.Pending })
-	return g.byMeter(ctx, append(pending, slices.DeleteFunc(listed, (*control.SessionRef).GetPending)...))
+	known, err := g.byMeter(ctx, append(pending, slices.DeleteFunc(listed, (*control.SessionRef).GetPending)...))
+	if err != nil {
+		return nil, err
+	}
+	return known, g.putCurrentLast(ctx, known)
+}
+
+// putCurrentLast does the same for removed meters. Their homes have forgotten which sessions were pending, but an offer's shard knows beside which it stood.
+func (g Registry) putCurrentLast(ctx context.Context, known knownMeters) error {
+	var last []*control.SessionRef
+	for eui, all := range known {
+		if len(all) > 1 && !slices.ContainsFunc(all, isLive) {
+			last = append(last, refToSession(eui, all[len(all)-1]))
+		}
+	}
+	slices.SortFunc(last, func(a, b *control.SessionRef) int { return cmp.Compare(a.DevEui, b.DevEui) })
+	results, err := g.inSessionShards(ctx, last, func(refs *control.SessionRefs) *control.Command {
+		return &control.Command{Op: &control.Command_DescribeFormer{DescribeFormer: refs}}
+	})
+	for _, result := range results {
+		for _, offer := range result.GetFormer() {
+			all := known[offer.Ref.DevEui]
+			if at := slices.IndexFunc(all, func(s *api.SessionInfo) bool { return record.ShortID(s.Session) == offer.Ref.Beside }); at >= 0 {
+				known[offer.Ref.DevEui] = slices.Concat(all[:at], all[at+1:], all[at:at+1])
+			}
+		}
+	}
+	return unlessUnimplemented(err)
 }
 
 // byMeter describes those of some sessions that have a row, in their order.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -11,11 +12,12 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
-	"fernmoor.example/reweave/internal/lab/knownbug"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 func fullMeter() *api.Meter {
@@ -228,10 +230,38 @@ func TestAnOfferThatWasNeverUsedGivesNoSessionItsSettings(t *testing.T) {
 		}
 		return fmt.Errorf("after an offer on port %d, the new session lacks port 1. It was removed: %t", offeredOn, removed)
 	}
-	if err := errors.Join(story(2, false), story(2, true), story(9, false)); err != nil {
+	if err := errors.Join(story(2, false), story(2, true), story(9, false), story(9, true)); err != nil {
 		t.Error(err)
 	}
-	knownbug.Expect(t, "removed-meter-takes-offers-settings", func() error { return story(9, true) })
+}
+
+func TestARemovedMeterReturnsWithTheSettingsOfItsLastCurrentSession(t *testing.T) {
+	onPort := func(m *api.Meter, fport uint32) *api.Meter {
+		return with(m, &api.Meter{Profile: api.Profile_PROFILE_FULL, Fport: fport, KeepFport: fport == 0})
+	}
+	var removal *api.Meter
+	for name, steps := range map[string][]*api.Meter{
+		"after two offers":           {onPort(joined(1, 1), 3), onPort(offered(2), 8), onPort(offered(3), 9)},
+		"after a return":             {onPort(joined(1, 1), 2), onPort(offered(2), 9), removal, onPort(joined(1, 3), 3)},
+		"after its session's return": {onPort(joined(1, 1), 2), onPort(offered(2), 9), removal, onPort(joined(1, 1), 3)},
+		"after the offer's return":   {onPort(joined(1, 1), 2), onPort(offered(2), 9), removal, onPort(joined(1, 2), 3)},
+		"after the offer was taken":  {onPort(joined(1, 1), 2), onPort(offered(2), 3), onPort(joined(1, 2), 0)},
+	} {
+		for _, disabled := range []bool{false, true} {
+			_, g := newCluster(3)
+			for _, m := range append(steps, removal, onPort(joined(1, 7), 0)) {
+				if m != removal {
+					mustPut(t, g, proto.CloneOf(m))
+				} else if _, err := g.RemoveMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}, KeepSettings: disabled}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			all := sessionsOf(t, g, 1)
+			if !slices.ContainsFunc(all, func(s *api.SessionInfo) bool { return s.Session == record.SessionID(joined(1, 7)) && s.Fport == 3 }) {
+				t.Errorf("%s, disabled %t: it has %v", name, disabled, all)
+			}
+		}
+	}
 }
 
 func TestAFlagThatAKeptFormatSharesIsChangedOnlyWithTheFormats(t *testing.T) {
