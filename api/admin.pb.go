@@ -146,8 +146,11 @@ type Meter struct {
 	// If the session is disabled and has another AppSKey, the meter really used that, so the frames from before its server last had it keep it.
 	// Without this, that key counts as a mistake, and all frames that have yet to be delivered get this one. It needs format level 6.
 	AppSKeyReplaced bool `protobuf:"varint,211,opt,name=app_s_key_replaced,json=appSKeyReplaced,proto3" json:"app_s_key_replaced,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In RemoveMetersRequest.sessions: the latest time at which its device can have been disabled, if its server says. Until a restored
+	// cluster is open, the meter delivers what was heard before then. Without it, the device counts as disabled since the backup.
+	DisabledByUnixMs int64 `protobuf:"varint,230,opt,name=disabled_by_unix_ms,json=disabledByUnixMs,proto3" json:"disabled_by_unix_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Meter) Reset() {
@@ -388,6 +391,13 @@ func (x *Meter) GetAppSKeyReplaced() bool {
 		return x.AppSKeyReplaced
 	}
 	return false
+}
+
+func (x *Meter) GetDisabledByUnixMs() int64 {
+	if x != nil {
+		return x.DisabledByUnixMs
+	}
+	return 0
 }
 
 type ConfigureMetersResponse struct {
@@ -5044,7 +5054,7 @@ const file_admin_proto_rawDesc = "" +
 	"\vadmin.proto\x12\n" +
 	"reweave.v1\x1a\n" +
 	"feed.proto\x1a\n" +
-	"keys.proto\x1a\freport.proto\x1a\fresend.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\xc6\b\n" +
+	"keys.proto\x1a\freport.proto\x1a\fresend.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\xf6\b\n" +
 	"\x05Meter\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x1a\n" +
@@ -5079,7 +5089,8 @@ const file_admin_proto_rawDesc = "" +
 	"\fno_app_s_key\x18\xca\x01 \x01(\bR\tnoAppSKey\x122\n" +
 	"\x15app_s_key_fingerprint\x18\xcb\x01 \x01(\fR\x12appSKeyFingerprint\x12$\n" +
 	"\x0ekeep_app_s_key\x18\xd2\x01 \x01(\bR\vkeepAppSKey\x12,\n" +
-	"\x12app_s_key_replaced\x18\xd3\x01 \x01(\bR\x0fappSKeyReplacedB\a\n" +
+	"\x12app_s_key_replaced\x18\xd3\x01 \x01(\bR\x0fappSKeyReplaced\x12.\n" +
+	"\x13disabled_by_unix_ms\x18\xe6\x01 \x01(\x03R\x10disabledByUnixMsB\a\n" +
 	"\x05_typeB\r\n" +
 	"\v_interval_sB\x0e\n" +
 	"\f_external_id\"c\n" +

@@ -50,6 +50,13 @@ func (m *Meter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DisabledByUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DisabledByUnixMs))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.AppSKeyReplaced {
 		i--
 		if m.AppSKeyReplaced {
@@ -4874,6 +4881,9 @@ func (m *Meter) SizeVT() (n int) {
 	if m.AppSKeyReplaced {
 		n += 3
 	}
+	if m.DisabledByUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DisabledByUnixMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7305,6 +7315,25 @@ func (m *Meter) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AppSKeyReplaced = bool(v != 0)
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisabledByUnixMs", wireType)
+			}
+			m.DisabledByUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DisabledByUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

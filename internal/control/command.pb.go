@@ -1395,6 +1395,7 @@ type SessionRef struct {
 	AppSKeyFingerprint []byte `protobuf:"bytes,5,opt,name=app_s_key_fingerprint,json=appSKeyFingerprint,proto3" json:"app_s_key_fingerprint,omitempty"`
 	// supersede, from the fourth level on: its successor accounts for the readings that were due after this, unless it is 0.
 	// wake: unless it is 0, its successor has taken over its silence. thaw: it may deliver the frames that were heard before this.
+	// end, with keep_settings and at_unix_ms: its meter counts as disabled since this, if that is later.
 	ExpectedUntilUnixMs int64 `protobuf:"varint,6,opt,name=expected_until_unix_ms,json=expectedUntilUnixMs,proto3" json:"expected_until_unix_ms,omitempty"`
 	// supersede and reprieve, from the fifth level on: a list has it for its meter's session, and no reading says otherwise.
 	Contested bool `protobuf:"varint,30,opt,name=contested,proto3" json:"contested,omitempty"`

@@ -25,7 +25,11 @@ func (g Registry) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) 
 		return nil, err
 	}
 	euis := slices.Compact(slices.Sorted(slices.Values(r.DevEuis)))
+	disabledBy := map[uint64]int64{}
 	if r.KeepSettings {
+		for _, m := range r.Sessions {
+			disabledBy[m.DevEui] = m.DisabledByUnixMs
+		}
 		bare = slices.DeleteFunc(bare, func(m *api.Meter) bool { return !isOneOf(euis, record.RefOf(m)) })
 		if err := g.storeUnseen(ctx, bare); err != nil {
 			return nil, err
@@ -49,7 +53,7 @@ func (g Registry) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) 
 		ended, err = g.inSessionShards(ctx, allRefs(homes), func(refs *control.SessionRefs) *control.Command {
 			refs.KeepSettings, refs.AtUnixMs = r.KeepSettings, r.AtUnixMs
 			for _, ref := range refs.Refs {
-				ref.AppSKeyFingerprint = atServer[nameOf(ref)]
+				ref.AppSKeyFingerprint, ref.ExpectedUntilUnixMs = atServer[nameOf(ref)], disabledBy[ref.DevEui]
 			}
 			return &control.Command{Op: &control.Command_End{End: refs}}
 		})

@@ -164,6 +164,43 @@ func TestARestoreDeliversNothingThatADisabledDeviceMayHaveSent(t *testing.T) {
 	}
 }
 
+func TestARestoreDeliversWhatADeviceSentBeforeItsServerDisabledIt(t *testing.T) {
+	for _, rejoined := range []bool{false, true} {
+		withEachFailure(t, func(d *depot) {
+			m := lean(1, 1, 1)
+			d.enabled(m)
+			backup := d.now
+			if rejoined {
+				m = lean(2, 2, 2)
+			}
+			due, sendDue := d.hearLater(m)
+			disabled := with(proto.CloneOf(m), &api.Meter{DisabledByUnixMs: d.now.Milliseconds()})
+			barred, sendBarred := d.hearLater(m)
+			d.restore(m)
+			d.disabledSince(backup, disabled)
+			d.disabled(m)
+			d.restart()
+			sendDue()
+			sendBarred()
+			d.expect("while it is disabled", due)
+			d.enabled(m)
+			d.expect("once it is enabled", due, barred)
+		})
+	}
+}
+
+func TestAServersFastClockLetsNoDisabledDeviceGoOnAfterARestore(t *testing.T) {
+	d, m := newDepot(t, levels.Newest, 0), lean(1, 1, 1)
+	d.enabled(m)
+	backup := d.now
+	due, sendDue := d.hearLater(m)
+	d.restore(m)
+	d.disabledSince(backup, with(proto.CloneOf(m), &api.Meter{DisabledByUnixMs: (d.now + time.Hour).Milliseconds()}))
+	sendDue()
+	d.send(m)
+	d.expect("after the round", due)
+}
+
 func TestADeviceThatARestoredClusterHasSeenEnabledKeepsItsReadings(t *testing.T) {
 	d, m := newDepot(t, levels.Newest, 0), lean(1, 1, 1)
 	d.enabled(m)

@@ -74,7 +74,7 @@ func (l *lifecycle) end(refs *control.SessionRefs) *control.Result {
 		case !l.level.Has(levels.DormantKeys):
 			e.endFor(r, sessions.KeepEnded)
 		case refs.KeepSettings:
-			e.disableAsOf(r, refs.AtUnixMs)
+			e.disableAsOf(r, refs.AtUnixMs, ref.ExpectedUntilUnixMs)
 			if l.dormant.Compare(l.sessions, r, ref.AppSKeyFingerprint); l.level.Has(levels.FormerAppSKeys) {
 				l.dormant.NoteSeen(l.sessions, r, ref.AppSKeyFingerprint, l.nowMs)
 			}
@@ -131,15 +131,16 @@ func (e *ending) disable(r table.Row) {
 	e.sessions.Supersede(r, e.clock)
 }
 
-// disableAsOf is disable, if the time is 0. Otherwise it is that of a backup, since which the meter may have been disabled. The session then
-// stays live for a grace, for the frames that were heard before that or that a store has. One that has been put again was enabled until then.
-func (e *ending) disableAsOf(r table.Row, unixMs int64) {
+// disableAsOf is disable, unless it has the time of a restored cluster's backup. The meter then counts as disabled since that, or since its server's
+// time. The session stays live for a grace, for the frames that were heard before or that a store has. One that has been put again was enabled until then.
+func (e *ending) disableAsOf(r table.Row, backupMs, atServerMs int64) {
 	m := e.sessions.At(r)
 	_, lapsed := e.sessions.Lapses()[r]
-	if unixMs == 0 || !e.level.Has(levels.WitnessedFrames) || !m.Live() || lapsed || m.Is(record.KeyConflict) || e.dormant.Has(r) || sessions.RecoveryOf(e.sessions).Reimports().Has(r) {
+	if backupMs == 0 || !e.level.Has(levels.WitnessedFrames) || !m.Live() || lapsed || m.Is(record.KeyConflict) || e.dormant.Has(r) || sessions.RecoveryOf(e.sessions).Reimports().Has(r) {
 		e.disable(r)
 		return
 	}
+	unixMs := max(backupMs, min(atServerMs, e.nowMs))
 	e.dormant.Add(e.sessions, r)
 	e.accounts.Schedule.Retire(r, min(unixMs, e.nowMs), e.nowMs)
 	e.sessions.Supersede(r, e.clock)

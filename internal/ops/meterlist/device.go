@@ -10,8 +10,9 @@ type Device struct {
 	LastFCnt, NextFCnt string
 	Version            string
 	ShortCounter       bool
-	// Sessions ignores these two.
+	// Sessions ignores these three. EditedUnixMs is 0 unless its server says when it was last edited.
 	Disabled, RestartsCounter bool
+	EditedUnixMs              int64
 	// Type outranks the type that Brand and Model make.
 	Type, Brand, Model string
 	ExternalID         string

@@ -98,6 +98,9 @@ func (s *Syncer) askAbout(ctx context.Context, l *lookup, device Device) answer 
 	case a.disabled:
 		a.outcome = disabled
 		a.unused, _ = found.Sessions(s.Defaults) // what is wrong with it is told when it is enabled
+		for _, m := range a.unused {
+			m.DisabledByUnixMs = found.EditedUnixMs
+		}
 	case found.Current == (meterlist.Session{}) && found.Pending == (meterlist.Session{}):
 		a.outcome = noSession
 	default:

@@ -36,8 +36,8 @@ func settleTime(r *api.RemoveMetersRequest, top *api.Topology, now time.Time) er
 	return nil
 }
 
-// dateDisabling gives the time of its backup to a restored cluster's disabling, until it is open. No network server says since when
-// a device has been disabled, and with today's time the stations would bring all that the lost cluster withheld.
+// dateDisabling gives the time of its backup to a restored cluster's disabling, until it is open. That is the earliest at which a device
+// counts as disabled. With today's time the stations would bring all that the lost cluster withheld.
 func dateDisabling(r *api.RemoveMetersRequest, top *api.Topology) {
 	if _, restore := topology.Recall(top); r.KeepSettings && restore != nil && !restore.Finished {
 		r.AtUnixMs = 1000 * restore.BackupUnix

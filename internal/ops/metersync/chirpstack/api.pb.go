@@ -199,8 +199,10 @@ func (x *GetRequest) GetId() string {
 }
 
 type DeviceResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Device        *DeviceResponse_Device `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Device *DeviceResponse_Device `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
+	// An edit of the device sets it, as disabling it does. An uplink or a join does not.
+	UpdatedAt     *DeviceResponse_Timestamp `protobuf:"bytes,3,opt,name=updated_at,json=updatedAt,proto3" json:"updated_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,6 +240,13 @@ func (*DeviceResponse) Descriptor() ([]byte, []int) {
 func (x *DeviceResponse) GetDevice() *DeviceResponse_Device {
 	if x != nil {
 		return x.Device
+	}
+	return nil
+}
+
+func (x *DeviceResponse) GetUpdatedAt() *DeviceResponse_Timestamp {
+	if x != nil {
+		return x.UpdatedAt
 	}
 	return nil
 }
@@ -443,6 +452,58 @@ func (x *DeviceResponse_Device) GetTags() map[string]string {
 	return nil
 }
 
+type DeviceResponse_Timestamp struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seconds       int64                  `protobuf:"varint,1,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	Nanos         int32                  `protobuf:"varint,2,opt,name=nanos,proto3" json:"nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeviceResponse_Timestamp) Reset() {
+	*x = DeviceResponse_Timestamp{}
+	mi := &file_api_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeviceResponse_Timestamp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeviceResponse_Timestamp) ProtoMessage() {}
+
+func (x *DeviceResponse_Timestamp) ProtoReflect() protoreflect.Message {
+	mi := &file_api_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeviceResponse_Timestamp.ProtoReflect.Descriptor instead.
+func (*DeviceResponse_Timestamp) Descriptor() ([]byte, []int) {
+	return file_api_proto_rawDescGZIP(), []int{3, 1}
+}
+
+func (x *DeviceResponse_Timestamp) GetSeconds() int64 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
+func (x *DeviceResponse_Timestamp) GetNanos() int32 {
+	if x != nil {
+		return x.Nanos
+	}
+	return 0
+}
+
 type ProfileResponse_Profile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
@@ -454,7 +515,7 @@ type ProfileResponse_Profile struct {
 
 func (x *ProfileResponse_Profile) Reset() {
 	*x = ProfileResponse_Profile{}
-	mi := &file_api_proto_msgTypes[9]
+	mi := &file_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +527,7 @@ func (x *ProfileResponse_Profile) String() string {
 func (*ProfileResponse_Profile) ProtoMessage() {}
 
 func (x *ProfileResponse_Profile) ProtoReflect() protoreflect.Message {
-	mi := &file_api_proto_msgTypes[9]
+	mi := &file_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +571,7 @@ type ActivationResponse_Activation struct {
 
 func (x *ActivationResponse_Activation) Reset() {
 	*x = ActivationResponse_Activation{}
-	mi := &file_api_proto_msgTypes[10]
+	mi := &file_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +583,7 @@ func (x *ActivationResponse_Activation) String() string {
 func (*ActivationResponse_Activation) ProtoMessage() {}
 
 func (x *ActivationResponse_Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_proto_msgTypes[10]
+	mi := &file_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,9 +646,11 @@ const file_api_proto_rawDesc = "" +
 	"\adev_eui\x18\x01 \x01(\tR\x06devEui\"\x1c\n" +
 	"\n" +
 	"GetRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xd5\x02\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xdf\x03\n" +
 	"\x0eDeviceResponse\x12A\n" +
-	"\x06device\x18\x01 \x01(\v2).reweave.chirpstack.DeviceResponse.DeviceR\x06device\x1a\xff\x01\n" +
+	"\x06device\x18\x01 \x01(\v2).reweave.chirpstack.DeviceResponse.DeviceR\x06device\x12K\n" +
+	"\n" +
+	"updated_at\x18\x03 \x01(\v2,.reweave.chirpstack.DeviceResponse.TimestampR\tupdatedAt\x1a\xff\x01\n" +
 	"\x06Device\x12*\n" +
 	"\x11device_profile_id\x18\x05 \x01(\tR\x0fdeviceProfileId\x12&\n" +
 	"\x0fskip_fcnt_check\x18\x06 \x01(\bR\rskipFcntCheck\x12\x1f\n" +
@@ -596,7 +659,10 @@ const file_api_proto_rawDesc = "" +
 	"\x04tags\x18\t \x03(\v23.reweave.chirpstack.DeviceResponse.Device.TagsEntryR\x04tags\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x98\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a;\n" +
+	"\tTimestamp\x12\x18\n" +
+	"\aseconds\x18\x01 \x01(\x03R\aseconds\x12\x14\n" +
+	"\x05nanos\x18\x02 \x01(\x05R\x05nanos\"\x98\x01\n" +
 	"\x0fProfileResponse\x12E\n" +
 	"\aprofile\x18\x01 \x01(\v2+.reweave.chirpstack.ProfileResponse.ProfileR\aprofile\x1a>\n" +
 	"\aProfile\x12\x12\n" +
@@ -626,7 +692,7 @@ func file_api_proto_rawDescGZIP() []byte {
 	return file_api_proto_rawDescData
 }
 
-var file_api_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_api_proto_goTypes = []any{
 	(*ListRequest)(nil),                   // 0: reweave.chirpstack.ListRequest
 	(*ListResponse)(nil),                  // 1: reweave.chirpstack.ListResponse
@@ -636,21 +702,23 @@ var file_api_proto_goTypes = []any{
 	(*ActivationResponse)(nil),            // 5: reweave.chirpstack.ActivationResponse
 	(*ListResponse_Item)(nil),             // 6: reweave.chirpstack.ListResponse.Item
 	(*DeviceResponse_Device)(nil),         // 7: reweave.chirpstack.DeviceResponse.Device
-	nil,                                   // 8: reweave.chirpstack.DeviceResponse.Device.TagsEntry
-	(*ProfileResponse_Profile)(nil),       // 9: reweave.chirpstack.ProfileResponse.Profile
-	(*ActivationResponse_Activation)(nil), // 10: reweave.chirpstack.ActivationResponse.Activation
+	(*DeviceResponse_Timestamp)(nil),      // 8: reweave.chirpstack.DeviceResponse.Timestamp
+	nil,                                   // 9: reweave.chirpstack.DeviceResponse.Device.TagsEntry
+	(*ProfileResponse_Profile)(nil),       // 10: reweave.chirpstack.ProfileResponse.Profile
+	(*ActivationResponse_Activation)(nil), // 11: reweave.chirpstack.ActivationResponse.Activation
 }
 var file_api_proto_depIdxs = []int32{
 	6,  // 0: reweave.chirpstack.ListResponse.result:type_name -> reweave.chirpstack.ListResponse.Item
 	7,  // 1: reweave.chirpstack.DeviceResponse.device:type_name -> reweave.chirpstack.DeviceResponse.Device
-	9,  // 2: reweave.chirpstack.ProfileResponse.profile:type_name -> reweave.chirpstack.ProfileResponse.Profile
-	10, // 3: reweave.chirpstack.ActivationResponse.activation:type_name -> reweave.chirpstack.ActivationResponse.Activation
-	8,  // 4: reweave.chirpstack.DeviceResponse.Device.tags:type_name -> reweave.chirpstack.DeviceResponse.Device.TagsEntry
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	8,  // 2: reweave.chirpstack.DeviceResponse.updated_at:type_name -> reweave.chirpstack.DeviceResponse.Timestamp
+	10, // 3: reweave.chirpstack.ProfileResponse.profile:type_name -> reweave.chirpstack.ProfileResponse.Profile
+	11, // 4: reweave.chirpstack.ActivationResponse.activation:type_name -> reweave.chirpstack.ActivationResponse.Activation
+	9,  // 5: reweave.chirpstack.DeviceResponse.Device.tags:type_name -> reweave.chirpstack.DeviceResponse.Device.TagsEntry
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_proto_init() }
@@ -664,7 +732,7 @@ func file_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_proto_rawDesc), len(file_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

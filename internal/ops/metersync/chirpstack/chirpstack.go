@@ -129,6 +129,9 @@ func (s *Server) get(ctx context.Context, d metersync.Device) (device meterlist.
 		return device, err
 	}
 	device = meterlist.Device{EUI: d.ID, Type: record.Device.GetTags()[metersync.TypeLabel], Disabled: record.Device.GetIsDisabled(), RestartsCounter: record.Device.GetSkipFcntCheck()}
+	if at := record.UpdatedAt; at != nil {
+		device.EditedUnixMs = time.Unix(at.Seconds, int64(at.Nanos)).UnixMilli()
+	}
 	model, err := s.profile(ctx, record.Device.GetDeviceProfileId())
 	if err != nil {
 		return device, err
