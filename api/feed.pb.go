@@ -812,7 +812,8 @@ type Reading struct {
 	// It was heard before a restore, so the cluster that was lost may have delivered it too.
 	// A subscription gets only its offset, with erased set as well, and has it listed in a sparse span.
 	InDoubt bool `protobuf:"varint,40,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
-	// Its meter was registered with no AppSKey, so it was not decrypted. The ciphertext in phy_payload is all that there is.
+	// Its meter was registered with no AppSKey, or a restored cluster lacks its key, so it was not decrypted.
+	// The ciphertext in phy_payload is all that there is.
 	NoAppSKey     bool `protobuf:"varint,41,opt,name=no_app_s_key,json=noAppSKey,proto3" json:"no_app_s_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

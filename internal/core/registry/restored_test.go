@@ -65,22 +65,46 @@ func TestASessionThatOnlyATableKnowsIsPutAsANewOne(t *testing.T) {
 }
 
 func TestAFrameThatIsSentAgainHasTheAppSKeyOfItsTime(t *testing.T) {
-	withEachFrame(t, func(d *depot, withAppKey func(byte) *api.Meter) {
-		d.enabled(withAppKey(1))
-		first, sendFirst := d.hearLater(withAppKey(1))
-		second, sendSecond := d.hearLater(withAppKey(2))
-		third, sendThird := d.hearLater(withAppKey(3))
-		d.restoreWith(slices.Concat(deliveries(withAppKey(1), first...), deliveries(withAppKey(2), second...), deliveries(withAppKey(3), third...)))
-		d.confirmed(withAppKey(3))
-		d.restart()
-		sendFirst()
-		sendSecond()
-		sendThird()
-		fresh := d.send(withAppKey(3))
-		d.expect("with the newest key", first, third, fresh)
-		d.confirmed(withAppKey(2))
-		d.expect("once it has been given the one in between", first, second, third, fresh)
-	})
+	for _, given := range []bool{false, true} {
+		withEachFrame(t, func(d *depot, withAppKey func(byte) *api.Meter) {
+			d.enabled(withAppKey(1))
+			first, sendFirst := d.hearLater(withAppKey(1))
+			second, sendSecond := d.hearLater(withAppKey(2))
+			third, sendThird := d.hearLater(withAppKey(3))
+			d.restoreWith(slices.Concat(deliveries(withAppKey(1), first...), deliveries(withAppKey(2), second...), deliveries(withAppKey(3), third...)))
+			if given {
+				d.confirmed(withAppKey(2))
+			}
+			d.confirmed(withAppKey(3))
+			d.restart()
+			sendFirst()
+			sendSecond()
+			sendThird()
+			fresh := d.send(withAppKey(3))
+			switch m := withAppKey(2); {
+			case given:
+				d.expect("with the key in between", first, second, third, fresh)
+			case m.FrameVersion == 1 || m.Profile == api.Profile_PROFILE_PLAIN:
+				d.expectBeside(second, "without it", first, third, fresh)
+			default:
+				d.expect("while their tags do not match", first, third, fresh)
+				d.confirmed(m)
+				d.expect("once it has been given", first, second, third, fresh)
+			}
+		})
+	}
+}
+
+func TestAReadingThatAStoreHasUnderAMistypedAppSKeyComesAgainAsCiphertext(t *testing.T) {
+	d, right := newDepot(t, levels.Newest, 0), lean(1, 1, 1)
+	d.enabled(right)
+	garbled, sendGarbled := d.hearLater(right)
+	later, sendLater := d.hearLater(right)
+	d.restoreWith(slices.Concat(deliveries(lean(1, 1, 9), garbled...), deliveries(right, later...)))
+	d.enabled(right)
+	sendGarbled()
+	sendLater()
+	d.expectBeside(garbled, "after the right list", later)
 }
 
 func TestTheBackupsAppSKeyServesItsReadingsThoughNoStoreHasSeenTheNext(t *testing.T) {

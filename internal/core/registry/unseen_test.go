@@ -31,6 +31,8 @@ type depot struct {
 	next      uint32
 	// right and garbled are the counters that have had readings, by whether they have their own payloads.
 	right, garbled []uint32
+	// encrypted are those that have had theirs as ciphertext.
+	encrypted []uint32
 }
 
 func payloadOf(fcnt uint32) []byte { return bytes.Repeat([]byte{byte(fcnt)}, frame.DefaultReadingLen) }
@@ -38,6 +40,8 @@ func payloadOf(fcnt uint32) []byte { return bytes.Repeat([]byte{byte(fcnt)}, fra
 func (d *depot) Append(stored []byte) {
 	if r, _ := new(record.Decoder).Reading(0, stored); bytes.Equal(r.Payload, payloadOf(r.Fcnt)) {
 		d.right = append(d.right, r.Fcnt)
+	} else if r.NoAppSKey && len(r.Payload) == 0 && len(r.Ciphertext()) == frame.DefaultReadingLen {
+		d.encrypted = append(d.encrypted, r.Fcnt)
 	} else {
 		d.garbled = append(d.garbled, r.Fcnt)
 	}
@@ -150,6 +154,15 @@ func (d *depot) send(m *api.Meter) []uint32 {
 // expect checks all the readings so far.
 func (d *depot) expect(when string, want ...[]uint32) {
 	d.t.Helper()
+	d.expectBeside(nil, when, want...)
+}
+
+// expectBeside is expect, for when some have come as ciphertext.
+func (d *depot) expectBeside(encrypted []uint32, when string, want ...[]uint32) {
+	d.t.Helper()
+	if !slices.Equal(slices.Sorted(slices.Values(d.encrypted)), encrypted) {
+		d.t.Fatalf("%s, with tries of %d commands: want %v as ciphertext, but got %v", when, d.failAfter, encrypted, d.encrypted)
+	}
 	if !slices.Equal(slices.Sorted(slices.Values(d.right)), slices.Sorted(slices.Values(slices.Concat(want...)))) || len(d.garbled) > 0 {
 		d.t.Fatalf("%s, with tries of %d commands: want the readings %v, but got %v, and %v as garbage", when, d.failAfter, want, d.right, d.garbled)
 	}

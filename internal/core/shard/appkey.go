@@ -20,12 +20,12 @@ import (
 // keysFor returns those of an offer's session, with the AppSKey that its frame has, as far as that is known.
 func (d *delivery) keysFor(o *offer, m record.Session) frame.Session {
 	keys, formers := m.Keys(o.Usual), d.sessions.FormerKeys()
-	if len(formers[o.Session]) == 0 {
+	if len(formers[o.Session]) == 0 && !d.repeats.Awaits() {
 		return keys
 	}
 	if !sessions.ProvesAppSKey(o.layout, &keys) {
-		if witnessed, _ := d.sessions.WitnessedKey(o.Session, o.Frame.FCnt); witnessed != nil {
-			keys.AppSKey = *witnessed
+		if witnessed, is := d.sessions.WitnessedKey(o.Session, o.Frame.FCnt); is {
+			keys.AppSKey = witnessed
 		} else if former, has := formers.At(o.Session, o.reports); has {
 			keys.AppSKey = former
 		}
@@ -111,7 +111,7 @@ func (d *delivery) decrypt(keys *frame.Session, fcnt uint32) (u frame.Uplink, fi
 }
 
 func (d *delivery) watchPayload(m record.Session, u *frame.Uplink) {
-	if !frame.UsesNwkSKey(u.Header.Port) && !record.LacksAppSKey(m) {
+	if !frame.UsesNwkSKey(u.Header.Port) {
 		d.garbled.Observe(d.clock, &garble.Reading{Type: d.sessions.TypeOf(m), EUI: m.EUI(), Session: m.ID(), Port: u.Header.Port, Payload: u.Payload})
 	}
 }

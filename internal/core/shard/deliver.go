@@ -196,11 +196,16 @@ func (d *delivery) appendReading(o *offer, m record.Session, keys *frame.Session
 	if m.Unproved() != 0 && d.level.Has(levels.PendingSettings) && !profile.IsStandard() && (profile != frame.Full || keys.Form != frame.Explicit) {
 		sessions.Prove(d.sessions, o.Session, len(uplink.Payload), o.Usual)
 	}
-	d.watchPayload(m, &uplink)
+	encrypted := staysEncrypted(keys, &uplink)
+	if !encrypted {
+		d.watchPayload(m, &uplink)
+	}
 	air := stats.AirtimeOf(o.layout, len(d.phy), o.reports)
 	d.totals.CountReading(air, o.Rebuilt)
 	if d.level > levels.First {
-		memory{d.parts}.remember(o.Session, m, &uplink, o.Kept)
+		if !encrypted {
+			memory{d.parts}.remember(o.Session, m, &uplink, o.Kept)
+		}
 		d.accounts.CountReading(o.Session, fcnt, o.reports, air, o.Rebuilt, d.clock)
 	}
 	if uplink.Header.Confirmed && d.level.Has(levels.CountedRetries) {
@@ -208,7 +213,7 @@ func (d *delivery) appendReading(o *offer, m record.Session, keys *frame.Session
 		d.accounts.Retries.Watch(m, fcnt, o.reports, air, o.Rebuilt && inTime, d.clock)
 	}
 	reading := record.Reading{Session: m, Profile: profile, Uplink: &uplink, PHY: d.phy, Expected: o.expected, Fingerprint: fingerprint, Pause: o.pause, Reports: o.reports}
-	if staysEncrypted(keys, &uplink) {
+	if encrypted {
 		uplink.Payload = nil // only the standard frame has the ciphertext
 	}
 	if o.Rebuilt {

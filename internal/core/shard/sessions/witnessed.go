@@ -28,24 +28,25 @@ func RecoveryOf(s *Store) Recovery { return Recovery{s} }
 // Consult gives a Store its shard's Witness.
 func (s Recovery) Consult(w Witness) { s.witness = w }
 
-// WitnessedKey returns the AppSKey with which the lost cluster decrypted a frame. It is nil if the session does not have that key.
-func (v *View) WitnessedKey(r table.Row, fcnt uint32) (appKey *frame.Key, witnessed bool) {
+// WitnessedKey returns the AppSKey with which the lost cluster decrypted a frame. If the session does not have that key, it
+// may have been a mistake, or right for a while. The result is then a stand-in, and the frame comes as ciphertext.
+func (v *View) WitnessedKey(r table.Row, fcnt uint32) (appKey frame.Key, witnessed bool) {
 	if v.witness == nil || !v.Level.Has(levels.WitnessedFrames) {
-		return nil, false
+		return appKey, false
 	}
 	m := v.At(r)
 	wanted, listed := v.witness(m, fcnt)
 	if !listed {
-		return nil, false
+		return appKey, false
 	} else if wanted == nil {
-		return new(v.BackedUpKey(r)), true
+		return v.BackedUpKey(r), true
 	}
 	for _, former := range append(slices.Clip(v.formerKeys[r]), FormerKey{AppSKey: m.AppSKey()}) {
 		if former.AppSKey.Fingerprint() == *wanted {
-			return &former.AppSKey, true
+			return former.AppSKey, true
 		}
 	}
-	return nil, true
+	return frame.Withheld(wanted), true
 }
 
 // BackedUpKey returns the AppSKey that a live session had when it was restored.
@@ -69,10 +70,7 @@ func (s Recovery) DropBackedUpKeys() {
 
 // WhyNot returns the reason for which a usable session may not deliver a frame that it has verified, if there is one.
 func (v *View) WhyNot(r table.Row, fcnt uint32, reports []byte, keptAt uint64) api.Reason {
-	switch appKey, witnessed := v.WitnessedKey(r, fcnt); {
-	case witnessed && appKey == nil:
-		return api.Reason_REASON_KEY_IN_DOUBT
-	case witnessed && v.lapses[r].Cause == Disabled:
+	if _, witnessed := v.WitnessedKey(r, fcnt); witnessed && v.lapses[r].Cause == Disabled {
 		return api.Reason_REASON_UNSPECIFIED
 	}
 	return v.lapses.whyNot(r, reports, keptAt)

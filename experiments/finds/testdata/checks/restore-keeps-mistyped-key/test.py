@@ -39,9 +39,13 @@ def test(rig):
     rig.open()
     rig.table(pg, "b")
     rig.all_resent()
-    until(lambda: len(pg.rows("b")) >= len(rig.sent), 30)
-    lacking = len(rig.sent) - len(pg.rows("b"))
-    return lacking, "the table that lagged lacks %d of %d readings" % (lacking, len(rig.sent))
+    until(lambda: pg.query("SELECT count(*) FROM b") == str(len(rig.sent)), 30)
+    corrections = [json.loads(line) for line in rig.ok("meters", "correct", "--wrong-key", "unknown").splitlines()]
+    encrypted = int(pg.query("SELECT count(*) FROM b WHERE no_app_s_key"))
+    got = pg.rows("b WHERE NOT no_app_s_key") + [name_of(bytes.fromhex(c["payload"])) for c in corrections]
+    lacking, twice = rig.judge(got)
+    return lacking or twice or len(got) != len(rig.sent) or encrypted != len(corrections), "the table that lagged has %d as ciphertext, and with their corrections lacks %d of %d readings" % (
+        encrypted, len(lacking), len(rig.sent))
 
 
 main(test)
