@@ -56,7 +56,7 @@ func (c *Corrector) Feeds(ctx context.Context) error {
 			return c.checkAll(ctx, readings)
 		}
 	}
-	return c.Cluster.ReadReadings(ctx, client.ReadOptions{Concurrent: true, ToEnd: true}, func(b *api.ReadingBatch) error {
+	return c.Cluster.ReadReadings(ctx, client.ReadOptions{Concurrent: true, ToEnd: true, InDoubt: true}, func(b *api.ReadingBatch) error {
 		return c.check(ctx, b.Shard, b.Readings)
 	})
 }
