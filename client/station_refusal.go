@@ -16,6 +16,9 @@ import (
 type throttle struct {
 	hold   time.Time // nothing is sent before it
 	window float64   // how many may be in flight
+	// Until cloggedUntil, a full window shows only that some shards are waiting, and not that the link or the node is busy.
+	cloggedUntil time.Time
+	ackedAt      time.Time
 }
 
 const (
@@ -33,7 +36,7 @@ func (t *throttle) close(until time.Time, inFlight int, now time.Time) {
 	if !t.hold.After(now) {
 		t.window = max(min(t.window, float64(inFlight))/2, leastWindow)
 	}
-	t.hold = later(t.hold, until)
+	t.hold, t.cloggedUntil = later(t.hold, until), time.Time{}
 }
 
 // failed takes back one acknowledgement's growth. So one shard's trouble leaves
@@ -45,7 +48,7 @@ func (t *throttle) acked(now time.Time) {
 	if now.Before(t.hold.Add(backOffFor)) {
 		step /= t.window
 	}
-	t.window = min(t.window+step, DefaultMaxPending)
+	t.window, t.ackedAt = min(t.window+step, DefaultMaxPending), now
 }
 
 func (t *throttle) restart() { t.window = min(t.window, firstWindow) }
@@ -164,6 +167,9 @@ func (s *Station) refuse(l *link, r *api.Refusal, now time.Time) {
 	wait := time.Duration(max(r.RetryAfterMs, 1)) * time.Millisecond
 	limited := r.Reason == api.RefusalReason_REFUSAL_REASON_STATION_LIMIT
 	overloaded := r.Reason == api.RefusalReason_REFUSAL_REASON_OVERLOADED && l == s.link
+	waiting := r.Reason == api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE
+	// The backlog of waiting shards only grows, and would fill a narrow window. So that stays wide while the others' gets through.
+	staysWide := waiting && now.Sub(s.backlogThrottle.ackedAt) < paceSpan
 	some, live := false, false
 	for _, id := range ids {
 		switch p := s.reports[id]; {
@@ -172,12 +178,17 @@ func (s *Station) refuse(l *link, r *api.Refusal, now time.Time) {
 			s.requeue(p, now)
 		default:
 			some, live = true, live || p.in == &l.live
-			s.throttleOf(l, p).failed()
+			if p.in == &l.live || !staysWide {
+				s.throttleOf(l, p).failed()
+			}
 			s.refused.add(p, wait, !limited && !overloaded, now)
 		}
 	}
 	if overloaded && live {
 		l.strainedUntil = now.Add(strainLasts)
+	}
+	if live && waiting && !now.Before(l.strainedUntil) {
+		s.liveThrottle.cloggedUntil = now.Add(paceSpan)
 	}
 	if limited || overloaded && some {
 		s.backlogThrottle.close(now.Add(wait), backlogInFlight, now)

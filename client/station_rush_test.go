@@ -1,14 +1,12 @@
 package client
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/admit"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // These are one core's part of Fernmoor's cluster, which acknowledges 2.7 times what its stations hear.
@@ -137,7 +135,8 @@ func TestLateReportsCatchUpBesideFreshOnes(t *testing.T) {
 }
 
 // backlogBesideWaitingShards returns how many old reports a busy station sends in the second 10 s for which some of 12 shards refuse its live ones.
-func backlogBesideWaitingShards(t *testing.T, waiting uint64) (sent int) {
+// It is offered so many old ones in each 100 ms, of which oldWaiting in 12 are refused too, and do not count.
+func backlogBesideWaitingShards(t *testing.T, waiting, oldPerTrip, oldWaiting uint64) (sent int) {
 	const trip, perTrip, tripsToRefuse, trips, firstOld = 100 * time.Millisecond, 17, 15, 200, 1 << 30
 	onLotRig(t, func(r lotRig) {
 		var id uint64
@@ -149,15 +148,15 @@ func backlogBesideWaitingShards(t *testing.T, waiting uint64) (sent int) {
 				id++
 				r.offer(0, id)
 			}
-			if i >= trips/2 {
-				r.offer(time.Hour, firstOld+id)
+			for n := uint64(0); i >= trips/2 && n < oldPerTrip; n++ {
+				r.offer(time.Hour, firstOld+uint64(i)*oldPerTrip+n)
 			}
 			refusal := &api.Refusal{Reason: api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE, RetryAfterMs: 200}
 			receipts[i+tripsToRefuse].Refused = []*api.Refusal{refusal}
 			for b := (&batch{more: true}); b.more; {
 				r.nextBatch(b, time.Now())
 				for _, id := range b.ids {
-					if id >= firstOld {
+					if id >= firstOld && id%12 >= oldWaiting {
 						sent++
 					} else if id%12 < waiting {
 						refusal.Ids = append(refusal.Ids, id)
@@ -174,13 +173,20 @@ func backlogBesideWaitingShards(t *testing.T, waiting uint64) (sent int) {
 // Their reports keep coming back as late ones, so some are always held back.
 func TestBacklogMovesWhileSomeShardsWait(t *testing.T) {
 	const most = 75 // the live window still fills now and then
-	if sent := backlogBesideWaitingShards(t, 2); sent < most {
-		t.Errorf("%d of 100 old reports were sent", sent)
-	}
-	knownbug.Expect(t, "waiting-shards-hold-up-backlog", func() error {
-		if sent := backlogBesideWaitingShards(t, 4); sent < most {
-			return fmt.Errorf("%d of 100 old reports were sent", sent)
+	for _, waiting := range []uint64{2, 4} {
+		if sent := backlogBesideWaitingShards(t, waiting, 1, 0); sent < most {
+			t.Errorf("beside %d waiting shards, %d of 100 old reports were sent", waiting, sent)
 		}
-		return nil
-	})
+	}
+}
+
+func TestADeepBacklogDrainsWhileManyShardsWait(t *testing.T) {
+	const perTrip = 24
+	for _, waiting := range []uint64{4, 6, 8} {
+		sound := int(100 * perTrip * (12 - waiting) / 12)
+		sent := backlogBesideWaitingShards(t, waiting, perTrip, waiting)
+		if sent < sound/2 {
+			t.Errorf("beside %d waiting shards, %d of the others' %d old reports were sent", waiting, sent, sound)
+		}
+	}
 }

@@ -1,0 +1,18 @@
+# Waiting shards kept a busy station from sending the other shards' backlog
+
+**Found** by a model, in [a check of late reports](../runs/check-of-late-reports.md).
+
+**How it showed.** On a fake clock, a station heard 170 reports a second while 4 of 12 shards refused theirs. It sent none of its old reports for the other shards.
+
+**Cause.** Backlog waits while live reports lack room, and a node holds a waiting shard's reports for 1.5 s, which kept the live window full. Its refusals also kept the backlog's window at 64, which the waiting shards' own backlog then filled.
+
+**Fix.** For 3 s after a waiting shard's refusal, a full live window does not stop the backlog, unless the node has lately refused for overload or for the station's limit. Live reports still go first whenever they have room. Such refusals no longer narrow the backlog's window while some backlog is being acknowledged.
+
+| tried | old reports sent, of 100, beside 4 and 8 waiting shards |
+|---|---|
+| A window of 64 beside the full live one | 72 and 38 |
+| Narrowing neither window for a waiting shard | Over 75, and 47 |
+
+**Cost.** While shards wait, a station can have 1,024 old reports in flight, as at any other time, and not 64. Of a deep backlog, the other shards' part all went in 10 s beside 4 or 6 waiting shards, and three quarters beside 8. This was not run on real processes.
+
+**Tests.** `TestBacklogMovesWhileSomeShardsWait` and `TestADeepBacklogDrainsWhileManyShardsWait` in `client`.
