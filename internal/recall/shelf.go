@@ -1,6 +1,7 @@
 package recall
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -30,6 +31,7 @@ type Shelf struct {
 	boot   func() Boot
 
 	opened  bool
+	lineage uint64
 	files   map[uint64]int64 // their sizes, by number
 	last    uint64           // the highest number of a file
 	stored  state
@@ -42,6 +44,8 @@ type state struct {
 	Whole  bool   `json:"whole"`
 	Forgot Stamp  `json:"forgot"`
 	Answer answer `json:"answer"`
+	// Lineage is that of the run which found the files whole. Release 0.6 gives none.
+	Lineage uint64 `json:"lineage,omitempty"`
 }
 
 // NewShelf touches no file. The memory gives no Answer until Open or GiveUp.
@@ -71,10 +75,11 @@ func (s *Shelf) GiveUp() {
 }
 
 // Open gives the memory what earlier runs left, once no other process can be using the directory. The shelf works even after an error.
-func (s *Shelf) Open(now time.Time) error {
+// The lineage must have changed if a run may have come in between that ignored the directory, and so left it looking whole.
+func (s *Shelf) Open(lineage uint64, now time.Time) error {
 	pages, err := s.read(now)
-	s.opened = true
-	whole := s.stored.Whole && err == nil
+	s.opened, s.lineage = true, lineage
+	whole := s.stored.Whole && err == nil && cmp.Or(s.stored.Lineage, lineage) == lineage
 	m := s.memory
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -173,7 +178,7 @@ func (s *Shelf) plan(room int64, saving bool) plan {
 		}
 	}
 	if next.Answer = m.answer.stored(); forgot != nil && len(next.unsaved) == 0 {
-		next.Whole, next.Forgot = true, *forgot
+		next.Whole, next.Forgot, next.Lineage = true, *forgot, s.lineage
 	}
 	return next
 }

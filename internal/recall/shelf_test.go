@@ -20,7 +20,7 @@ type run struct {
 func startRun(dir string, boot Boot, now time.Time) (run, error) {
 	m := NewMemory(NewBudget(1 << 30))
 	shelf := NewShelf(m, dir, func() Boot { return boot })
-	return run{m, shelf}, shelf.Open(now)
+	return run{m, shelf}, shelf.Open(1, now)
 }
 
 func check(t testing.TB, err error) {
@@ -171,7 +171,7 @@ func TestNoAnswerIsGivenBeforeTheFilesAreRead(t *testing.T) {
 		t.Errorf("it says %v", m.Answer())
 	}
 	m.Remember(report(2000), Stamp{7, 5000}, began)
-	if check(t, shelf.Open(began)); m.Answer().Left < 700 || m.Answer().Incomplete {
+	if check(t, shelf.Open(1, began)); m.Answer().Left < 700 || m.Answer().Incomplete {
 		t.Errorf("it says %v", m.Answer())
 	}
 }

@@ -331,7 +331,7 @@ func (o *outbox) openSpool(now time.Time) {
 	if o.notOurs = errors.Is(err, spool.ErrNotOurs); o.notOurs {
 		o.fatal <- err
 	} else {
-		o.complainOfDisk(errors.Join(err, o.acked.open(o.spool != nil, now)))
+		o.complainOfDisk(errors.Join(err, o.acked.open(o.spool, now)))
 	}
 	if o.spool != nil {
 		o.complainOfDisk(o.learned.load(o.spool.Dir()))

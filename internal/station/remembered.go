@@ -52,15 +52,15 @@ func newRemembered(m *recall.Memory, spoolDir string, log *slog.Logger) *remembe
 	return &remembered{memory: m, log: log, disk: vfs.System, shelf: recall.NewShelf(m, filepath.Join(spoolDir, rememberedDir), boot)}
 }
 
-// open follows each attempt to open the spool, whose lock covers the shelf too.
-func (r *remembered) open(locked bool, now time.Time) error {
+// open follows each attempt to open the spool, whose lock covers the shelf too. beside is nil if that failed.
+func (r *remembered) open(beside *spool.Spool, now time.Time) error {
 	if r == nil {
 		return nil
-	} else if !locked {
+	} else if beside == nil {
 		r.shelf.GiveUp()
 		return nil
 	}
-	return r.shelf.Open(now)
+	return r.shelf.Open(beside.Lineage(), now)
 }
 
 // shelfRoom is all that the spool has not taken. The shelf gives way as that fills, since an unacknowledged report has no other copy.

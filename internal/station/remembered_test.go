@@ -4,11 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/recall"
 	"fernmoor.example/reweave/internal/station/spool"
 	"fernmoor.example/reweave/internal/store/vfs"
@@ -25,7 +29,7 @@ func TestReportsThatARestoreAsksForOutliveAKill(t *testing.T) {
 	defer beside.Close(now)
 	start := func() *remembered {
 		r := newRemembered(recall.NewMemory(recall.NewBudget(1<<20)), dir, slog.New(slog.DiscardHandler))
-		if err := r.open(true, now); err != nil {
+		if err := r.open(beside, now); err != nil {
 			t.Fatal(err)
 		}
 		return r
@@ -65,7 +69,7 @@ func stopWith(t *testing.T, reports int) (_ *remembered, beside *spool.Spool, lo
 	t.Cleanup(func() { beside.Close(now) })
 	start := func() *remembered {
 		r := newRemembered(recall.NewMemory(recall.NewBudget(8<<20)), dir, slog.New(slog.NewTextHandler(lines, nil)))
-		if err := errors.Join(r.open(true, now), r.tidy(beside, false, now)); err != nil {
+		if err := errors.Join(r.open(beside, now), r.tidy(beside, false, now)); err != nil {
 			t.Fatal(err)
 		}
 		return r
@@ -128,11 +132,52 @@ func TestRememberedReportsLeaveRoomOnADiskThatIsSmallerThanTheSpool(t *testing.T
 	defer beside.Close(now)
 	r := newRemembered(recall.NewMemory(recall.NewBudget(8<<20)), dir, slog.New(slog.DiscardHandler))
 	r.disk = smallDisk{free: func() int64 { return room - r.bytes() }}
-	err = r.open(true, now)
+	err = r.open(beside, now)
 	for id := range uint64(20_000) {
 		r.memory.Remember(recall.Report{ID: id, Wire: make([]byte, 100), Heard: now}, recall.Stamp{ClockS: 200}, now)
 	}
 	if err := errors.Join(err, r.close(beside)); err != nil || r.bytes() < room/2 || r.bytes() > room*7/8 {
 		t.Errorf("they take %d of %d bytes: %v", r.bytes(), room, err)
 	}
+}
+
+func TestAStationIsPartialIfAnAgentThatRemembersNothingHasHadItsSpool(t *testing.T) {
+	t.Parallel()
+	// isPartialAfter runs an agent, takes the lineage out of some files as an earlier release would, and runs another.
+	isPartialAfter := func(rewritten ...string) (partial bool) {
+		dir, now := t.TempDir(), time.Now()
+		for run := range uint32(2) {
+			beside, err := openSpool(dir, 1<<20, now, spool.ThisBoot())
+			if err != nil {
+				t.Fatal(err)
+			}
+			r := newRemembered(recall.NewMemory(recall.NewBudget(1<<20)), dir, slog.New(slog.DiscardHandler))
+			err = r.open(beside, now)
+			r.memory.Remember(recall.Report{Wire: []byte("report"), Heard: now}, recall.Stamp{ClockS: 50 + 100*run}, now)
+			err = errors.Join(err, r.close(beside), beside.Close(now))
+			for _, name := range rewritten {
+				text, unread := os.ReadFile(filepath.Join(dir, name))
+				err = errors.Join(err, unread, os.WriteFile(filepath.Join(dir, name), regexp.MustCompile(`,"lineage":\d+`).ReplaceAll(text, nil), 0o600))
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			r.memory.Ask(&api.Recall{Restore: 7, SinceS: 100})
+			partial = r.memory.Answer().Incomplete
+		}
+		return partial
+	}
+	const clock, state = "clock1", rememberedDir + "/state1"
+	if isPartialAfter() || isPartialAfter(clock, state) {
+		t.Error("it is partial after a restart, or an upgrade from 0.6")
+	}
+	if !isPartialAfter(clock) {
+		t.Error("it is whole, though an agent of 0.5 has run in between")
+	}
+	knownbug.Expect(t, "agent-back-from-0.6-says-done", func() error {
+		if !isPartialAfter(clock, state, clock) {
+			return errors.New("it is whole, though an agent of 0.5 has followed one of 0.6")
+		}
+		return nil
+	})
 }

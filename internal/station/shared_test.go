@@ -212,7 +212,7 @@ func TestAGatewayThatHasLeftTheListCanStillAnswerARestore(t *testing.T) {
 	for eui, days := range map[frame.EUI64]int{2: 6, 3: 8} {
 		memory, shelfDir := recall.NewMemory(recall.NewBudget(1<<20)), filepath.Join(dir, gatewaysDir, eui.String(), rememberedDir)
 		r := newRemembered(memory, filepath.Dir(shelfDir), slog.New(slog.DiscardHandler))
-		opened := r.open(true, time.Now())
+		opened := r.shelf.Open(1, time.Now())
 		memory.Remember(recall.Report{Wire: []byte{1}, Heard: time.Now()}, recall.Stamp{ClockS: 1}, time.Now())
 		_, saved := r.shelf.Save(1 << 20)
 		files, _ := filepath.Glob(filepath.Join(shelfDir, "0*"))

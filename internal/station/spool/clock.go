@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -35,6 +36,7 @@ type clock struct {
 	Shifts       map[uint64]time.Duration `json:"shifts_ns"` // by segment
 	// ReportIDs has one from each shifted segment, since an agent that ignores this file may use a number again.
 	ReportIDs map[uint64]uint64 `json:"report_ids"`
+	Lineage   uint64            `json:"lineage,omitempty"`
 }
 
 // clockState is how the clock's file stands.
@@ -58,6 +60,9 @@ func (s *Spool) ResumeClock(boot Boot) error {
 	return err
 }
 
+// Lineage follows ResumeClock. It stays the same until an agent of an earlier release has had the spool, since each rewrites the clock's file without it.
+func (s *Spool) Lineage() uint64 { return s.lineage }
+
 // loadClock dates the segments of earlier runs.
 func (s *Spool) loadClock() error {
 	text, err := os.ReadFile(filepath.Join(s.dir, clockFile))
@@ -68,6 +73,7 @@ func (s *Spool) loadClock() error {
 	if json.Unmarshal(text, &last) != nil { // one without shifts is not synced, and may be torn
 		last = clock{}
 	}
+	s.lineage = cmp.Or(last.Lineage, s.lineage)
 	var jump time.Duration
 	if s.boot.ID != "" && s.boot.ID == last.Boot.ID {
 		s.firstOfBoot, s.clock.endSegment = min(s.firstOfBoot, last.FirstSegment), last.EndSegment
@@ -147,7 +153,7 @@ func (s *Spool) saveClock() error {
 			return err
 		}
 	}
-	now := clock{s.boot, s.firstOfBoot, s.nextSegment + numbersPerSave, map[uint64]time.Duration{}, map[uint64]uint64{}}
+	now := clock{s.boot, s.firstOfBoot, s.nextSegment + numbersPerSave, map[uint64]time.Duration{}, map[uint64]uint64{}, s.lineage}
 	for _, g := range s.segments {
 		if g.shift == 0 {
 			continue

@@ -18,6 +18,7 @@ package spool
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -77,6 +78,7 @@ type Spool struct {
 	boot              Boot
 	firstOfBoot       uint64 // the first segment that was made in it
 	clock             clockState
+	lineage           uint64
 	failing           bool
 }
 
@@ -86,7 +88,7 @@ func Open(dir string, limit int64, now time.Time) (*Spool, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Spool{dir: dir, limit: limit, opened: now, recordBytes: UsualReportBytes, lock: lock}
+	s := &Spool{dir: dir, limit: limit, opened: now, recordBytes: UsualReportBytes, lock: lock, lineage: rand.Uint64() | 1}
 	if err := s.inherit(); err != nil {
 		return nil, errors.Join(err, s.lock.Close())
 	}
