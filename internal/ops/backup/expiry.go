@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"slices"
 	"time"
 
@@ -22,7 +23,7 @@ const (
 //  1. The newest backup that is good stays, and so does the newest good one with no holes, which may have the last copy of some readings.
 //     Before any backup goes, those have been read back.
 //  2. An erasure's record stays for as long as any backup that may lack the erasure.
-//  3. Whatever cannot be read removes nothing.
+//  3. A backup whose manifest cannot be fetched may be either of those, so it stays until both are newer. It keeps no other.
 type expiry struct {
 	shelf Shelf
 	// damaged has the backups that differed when they were read back. That one was sound is not kept, since it may rot later.
@@ -50,14 +51,12 @@ func (e *expiry) run(ctx context.Context, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	manifests, err := e.manifests(ctx, contents.Backups)
+	manifests, unfetched := e.manifests(ctx, contents.Backups)
+	doomed, err := e.doomed(ctx, contents.Backups, manifests, unfetched, now)
 	if err != nil {
 		return err
 	}
-	doomed, err := e.doomed(ctx, contents.Backups, manifests, now)
-	if err != nil {
-		return err
-	}
+	err = errors.Join(slices.Collect(maps.Values(unfetched))...)
 	left := map[string]bool{}
 	for _, b := range contents.Backups {
 		if !doomed[b.Name] {
@@ -92,22 +91,22 @@ func (e *expiry) run(ctx context.Context, now time.Time) error {
 	}))
 }
 
-// manifests lacks those that are missing or damaged.
-func (e *expiry) manifests(ctx context.Context, backups []Stored) (map[string]manifest, error) {
-	all := map[string]manifest{}
+// manifests lacks those that are missing or damaged, and those that could not be fetched.
+func (e *expiry) manifests(ctx context.Context, backups []Stored) (all map[string]manifest, unfetched map[string]error) {
+	all, unfetched = map[string]manifest{}, map[string]error{}
 	for _, b := range backups {
 		var m manifest
 		if err := e.shelf.readJSON(ctx, b.manifestName(), &m); err == nil {
 			all[b.Name] = m
 		} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errUnreadable) {
-			return nil, err
+			unfetched[b.Name] = err
 		}
 	}
-	return all, nil
+	return all, unfetched
 }
 
 // doomed returns the backups to remove. It reads the last good ones back only if another is about to go.
-func (e *expiry) doomed(ctx context.Context, backups []Stored, manifests map[string]manifest, now time.Time) (map[string]bool, error) {
+func (e *expiry) doomed(ctx context.Context, backups []Stored, manifests map[string]manifest, unfetched map[string]error, now time.Time) (map[string]bool, error) {
 	for {
 		doomed, good := due(backups, now), e.lastGood(backups, manifests)
 		if len(good) == 0 {
@@ -115,6 +114,13 @@ func (e *expiry) doomed(ctx context.Context, backups []Stored, manifests map[str
 		}
 		for _, name := range good {
 			delete(doomed, name)
+		}
+		for _, b := range backups {
+			if b.Name == good[len(good)-1] && len(manifests[b.Name].Holed) == 0 {
+				break
+			} else if unfetched[b.Name] != nil {
+				delete(doomed, b.Name)
+			}
 		}
 		if len(doomed) == 0 {
 			return doomed, nil

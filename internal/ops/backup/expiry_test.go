@@ -179,3 +179,31 @@ func TestABackupThatCannotBeRemovedKeepsNoOlderOne(t *testing.T) {
 		t.Error("the older one is still there")
 	}
 }
+
+// unfetchable is a place that will not open some backups' manifests.
+type unfetchable struct {
+	place.Place
+	backups []string
+}
+
+func (p unfetchable) Open(ctx context.Context, name string) (io.ReadCloser, error) {
+	if slices.ContainsFunc(p.backups, func(b string) bool { return Stored{Name: b}.manifestName() == name }) {
+		return nil, os.ErrPermission
+	}
+	return p.Place.Open(ctx, name)
+}
+
+func TestAManifestThatCannotBeFetchedKeepsNoOtherBackup(t *testing.T) {
+	s := newShelf(t)
+	oldest, outdone := s.add(6*day), s.add(5*day)
+	whole, mayBeWhole, holed, mayBeNewest := s.add(4*day), s.add(3*day), s.add(2*day, 3), s.add(day)
+	old := expiry{Shelf{unfetchable{s.Place, []string{outdone, mayBeWhole, mayBeNewest}}}, map[string]bool{}}
+	if err := old.run(t.Context(), s.now); !errors.Is(err, os.ErrPermission) {
+		t.Errorf("the round ended with %v", err)
+	}
+	for name, stays := range map[string]bool{oldest: false, outdone: false, whole: true, mayBeWhole: true, holed: true, mayBeNewest: true} {
+		if _, err := os.Stat(s.path(name)); stays != (err == nil) {
+			t.Errorf("%s is to stay: %t, and gives %v", name, stays, err)
+		}
+	}
+}
