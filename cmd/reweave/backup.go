@@ -170,6 +170,9 @@ type restoreCmd struct {
 	Key    []string `name:"backup-key" type:"path" sep:"none" placeholder:"FILE" help:"The key of the scheduled backups. Give it again for an earlier one."`
 	Backup string   `placeholder:"NAME" help:"One that 'backups list' shows. Default: the newest that is not damaged."`
 
+	Replace   bool `xor:"purpose" help:"The old cluster is lost, so the new one's scheduler may take over the place of the backups. Default if a new node has an old one's address."`
+	Rehearsal bool `xor:"purpose" help:"The old cluster is still in use, so write no credential for a scheduler. Default otherwise."`
+
 	Postgres      []string `placeholder:"URL" sep:"none" help:"The database of 'forward postgres'. Nothing that it got after the backup is delivered again. Give it again for another."`
 	Table         []string `default:"reweave_readings" help:"The tables of readings. Each is read in every database that has it."`
 	AcceptRepeats bool     `help:"Go without a database or topic, or with one that lacks some readings. A reading that was delivered after the backup may be delivered again."`
@@ -316,6 +319,11 @@ func (c *restoreCmd) restore(ctx context.Context, from *backup.Backup) error {
 		defer stored.Close()
 		witnesses = append(witnesses, stored)
 	}
+	if c.Replace {
+		from.Purpose = backup.Replacement
+	} else if c.Rehearsal {
+		from.Purpose = backup.Rehearsal
+	}
 	made, err := from.Restore(ctx, provision.Dir(c.Dir), provision.ParseNodes(c.Nodes), backup.Witnesses{All: witnesses, AcceptRepeats: c.AcceptRepeats})
 	if err != nil {
 		return err
@@ -345,8 +353,11 @@ func (c *restoreCmd) restore(ctx context.Context, from *backup.Backup) error {
 		}
 	}
 	printNextSteps("Restored", provision.Dir(c.Dir), made.Topology)
-	if made.Topology.Backups != nil {
+	if made.Schedules {
 		fmt.Printf("Give %s to 'reweave backups run', unless this is a rehearsal.\n", backup.CredentialIn(provision.Dir(c.Dir)))
+	} else if made.Topology.Backups != nil && !c.Rehearsal {
+		fmt.Println("Warning: it has no credential for a scheduler, since it has other addresses and may be a rehearsal. " +
+			"Only if the old cluster is lost, run 'reweave backups setup' once the new nodes are up, which takes over the place of the backups.")
 	}
 	printRecovery(made.Topology)
 	return nil

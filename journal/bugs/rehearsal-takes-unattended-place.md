@@ -9,7 +9,10 @@
 **Fix.** The scheduler writes `running.json` every 4 s while its cluster answers. A restored cluster waits until 12 s after its restore began, and writes nothing if that file is from after the restore. That costs a bucket 21,600 small writes a day.
 A challenge that the old scheduler answers would need only reads, but a scheduler that restarted at that moment would lose the place. With the file, one answer at any time since the restore is enough.
 
-**Still open.** If the live cluster's scheduler is stopped from the restore until the rehearsal's starts, the place is just what a real loss leaves.
-Asking the old nodes would not help, since a rehearsal is meant to be out of their reach. Needing `backups setup` after every restore would add a step to the worst day, and a rehearsal would follow it too.
+**The rest.** If the live cluster's scheduler is stopped from the restore until the rehearsal's starts, the place is just what a real loss leaves. Asking the old nodes would not help, since a rehearsal is meant to be out of their reach.
+So only the operator can tell, and now does so at the restore. A rehearsal gets no credential for a scheduler.
 
-**Test.** `TestARehearsalLeavesThePlaceToALiveClusterBetweenItsBackups`, and `TestASchedulerThatOutlivesItsClusterDoesNotKeepThePlace` for a real loss. `TestARehearsalLeavesThePlaceToALiveClusterWithNoScheduler` is expected to fail.
+To demand `--replace` or `--rehearsal` would have broken every script of release 0.6 on the worst day. So with neither, a restore is a replacement if a new node has an old one's address, which the manual never allowed a rehearsal.
+A restore to other addresses still works, and says that `backups setup` must follow if it is no rehearsal. That one step is the cost. A rehearsal in a closed copy of the network must say `--rehearsal`.
+
+**Test.** `TestARehearsalLeavesThePlaceToALiveClusterBetweenItsBackups`, `TestARehearsalLeavesThePlaceToALiveClusterWithNoScheduler`, and `TestASchedulerThatOutlivesItsClusterDoesNotKeepThePlace` for a real loss.

@@ -2,7 +2,6 @@ package commands_test
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,7 +10,6 @@ import (
 
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/await"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/ops/backup"
 )
@@ -68,10 +66,10 @@ func TestARehearsalStoresNoBackupBesideTheLiveClusters(t *testing.T) {
 	s.scheduleInVain(filepath.Join(s.work, "new/backup.pem"), shelf, "has stored a backup since")
 }
 
-// rehearse restores beside the live cluster, and opens that. It returns the rehearsal's credential for a scheduler.
-func (s *site) rehearse(shelf string) string {
+// rehearse restores beside the live cluster, and opens that. It returns the path of the rehearsal's credential for a scheduler.
+func (s *site) rehearse(shelf, flags string, wanted ...string) string {
 	addresses := []string{must(localcluster.FreeAddress()), must(localcluster.FreeAddress()), must(localcluster.FreeAddress())}
-	s.run("restore --accept-repeats --backup-key backup.key " + shelf + " new " + strings.Join(addresses, " "))
+	s.run("restore --accept-repeats --backup-key backup.key "+flags+shelf+" new "+strings.Join(addresses, " "), wanted...)
 	s.startAt("new", addresses)
 	s.eventually("status --nodes-only --credential new/admin.pem")
 	s.eventually("cluster recovered --yes --force --credential new/admin.pem")
@@ -83,7 +81,7 @@ func TestARehearsalLeavesThePlaceToALiveClusterBetweenItsBackups(t *testing.T) {
 	shelf, m := filepath.Join(s.work, "shelf"), s.register(1)[0]
 	s.run("backups setup --new-key backup.key --every 1h " + shelf)
 	s.schedule(backup.CredentialIn(s.Dir), shelf)
-	s.scheduleInVain(s.rehearse(shelf), shelf, "has been running since")
+	s.scheduleInVain(s.rehearse(shelf, "--replace "), shelf, "has been running since")
 	s.run("meters erase " + m.name())
 }
 
@@ -106,13 +104,19 @@ func TestARehearsalLeavesThePlaceToALiveClusterWithNoScheduler(t *testing.T) {
 	s.run("backups setup --new-key backup.key --every 1h " + shelf)
 	s.schedule(backup.CredentialIn(s.Dir), shelf).Kill()
 	before := s.lastBackup(shelf)
-	s.schedule(s.rehearse(shelf), shelf)
-	knownbug.Expect(t, "rehearsal-takes-unattended-place", func() error {
-		if newest := s.lastBackup(shelf); newest != before {
-			return fmt.Errorf("the rehearsal's %s passes for the newest", newest)
-		}
-		return nil
-	})
+	rehearsals := s.startScheduler(s.rehearse(shelf, "", "no credential for a scheduler"), shelf)
+	await.Until(t, "its scheduler to end", func() bool { return !rehearsals.Running() || s.lastBackup(shelf) != before })
+	if newest := s.lastBackup(shelf); newest != before {
+		t.Fatalf("the rehearsal's %s passes for the newest", newest)
+	}
+	s.run("restore --accept-repeats --rehearsal --backup-key backup.key " + shelf + " clone")
+	if _, err := os.Stat(filepath.Join(s.work, "clone/backup.pem")); err == nil {
+		t.Error("a rehearsal at the live cluster's addresses has a credential for a scheduler")
+	}
+
+	// If the old cluster was lost after all, the operator says so.
+	s.run("backups setup --credential new/admin.pem " + shelf)
+	s.schedule(filepath.Join(s.work, "new/backup.pem"), shelf)
 }
 
 func TestARestoreDoesNotBringBackAKeyThatWasReplaced(t *testing.T) {

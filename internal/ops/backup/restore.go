@@ -38,14 +38,33 @@ type Backup struct {
 	Taken     time.Time
 	Authority *pki.Authority
 	Topology  *api.Topology
-	rest      *reader
-	hasDays   bool
-	roster    *api.NodeStatus
+	// Purpose is for the caller to set.
+	Purpose Purpose
+	rest    *reader
+	hasDays bool
+	roster  *api.NodeStatus
 	// stopped says that its cluster has done nothing since.
 	stopped bool
 	// These two are only for a scheduled one.
 	keys     []age.Identity
 	erasures *erasureRecords
+}
+
+// Purpose is what the operator has said of a restore. Nothing else tells a rehearsal from a loss while the live cluster's scheduler is away.
+type Purpose int
+
+const (
+	// Unsaid is taken for Replacement if a new node has an old one's address, and otherwise for Rehearsal.
+	Unsaid Purpose = iota
+	// Replacement gives a cluster whose scheduler may take over the place of the backups.
+	Replacement
+	// Rehearsal gives one with no credential for a scheduler.
+	Rehearsal
+)
+
+func (b *Backup) isReplacedBy(t *api.Topology) bool {
+	old := topology.Addresses(b.Topology)
+	return b.Purpose == Replacement || b.Purpose == Unsaid && slices.ContainsFunc(topology.Addresses(t), func(address string) bool { return slices.Contains(old, address) })
 }
 
 // Open begins to read a backup that was taken by hand.
@@ -124,6 +143,8 @@ type Restored struct {
 	Erased map[uint64]bool
 	// Consumers has the names that the backup knows.
 	Consumers map[string]bool
+	// Schedules says that it has a credential for a scheduler.
+	Schedules bool
 }
 
 // Restore fills a new or empty directory with the files of a cluster on nodes at
@@ -150,6 +171,7 @@ func (b *Backup) Restore(ctx context.Context, dir provision.Dir, places []*api.N
 			return Restored{}, err
 		}
 		r.Topology.Backups.SinceUnix, r.Topology.Backups.LastUnix = now.Unix(), 0
+		r.Schedules = b.isReplacedBy(r.Topology)
 	}
 	witnesses.name(r.Topology)
 	// This is at any level. No log depends on it, and an earlier release passes over it.
@@ -226,7 +248,7 @@ func (r *restorer) fill(ctx context.Context, dir provision.Dir, from *Backup) er
 	if err := dir.WriteCredentials(from.Authority, r.Topology); err != nil {
 		return err
 	}
-	if r.Topology.Backups == nil {
+	if !r.Schedules {
 		return r.storeRecovery(dir.Admin())
 	}
 	if err := IssueCredential(from.Authority, r.Topology, CredentialIn(dir)); err != nil {
