@@ -76,7 +76,8 @@ func (c *backupCmd) Run(ctx context.Context) error {
 		var whyKept string
 		var file *renameio.PendingFile
 		var holed []uint32
-		if err := repeatIfOvertaken(func() (*api.Topology, error) { return settledTopology(ctx, admin) }, func(top *api.Topology) (err error) {
+		var splits backup.SplitWait
+		if err := repeatIfOvertaken(func() (*api.Topology, error) { return settledTopology(ctx, admin, &splits) }, func(top *api.Topology) (err error) {
 			if earlier != nil && (earlier.RestoreSalt != top.RestoreSalt || topology.RestoreOf(earlier) != topology.RestoreOf(top)) {
 				whyKept = "is of the cluster before a restore, or of another restore" // and this one may be a rehearsal
 			}
@@ -134,18 +135,18 @@ func repeatIfOvertaken(latest func() (*api.Topology, error), take func(*api.Topo
 	}
 }
 
-// settledTopology returns once no split is under way.
-func settledTopology(ctx context.Context, admin *client.Client) (*api.Topology, error) {
+// settledTopology returns once no split is getting done.
+func settledTopology(ctx context.Context, admin *client.Client, splits *backup.SplitWait) (*api.Topology, error) {
 	// The client remembers the newest topology. A node that is cut off would give one that lacks revocations.
 	if _, err := provision.LatestTopology(ctx, admin); err != nil {
 		say("The metadata group does not answer, so the backup may lack the latest revocations.")
 	}
 	top, err := admin.Topology(ctx)
-	for ; err == nil && provision.Splitting(top) != nil; top, err = admin.Topology(ctx) {
+	if err == nil && splits.Lasts(top, time.Now()) {
 		say("Waiting for the splits that are under way.")
-		if err := (provision.Operator{Admin: admin}).AwaitSplits(ctx, provision.Splitting(top), nil); err != nil {
-			return nil, err
-		}
+	}
+	for ; err == nil && splits.Lasts(top, time.Now()); top, err = admin.Topology(ctx) {
+		time.Sleep(100 * time.Millisecond)
 	}
 	return top, err
 }

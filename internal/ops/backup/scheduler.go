@@ -20,7 +20,6 @@ import (
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/ops/backup/place"
-	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/pki"
 )
 
@@ -151,6 +150,7 @@ func (t *timetable) due(top *api.Topology, now time.Time) bool {
 
 func (s *Scheduler) takeBackups(ctx context.Context) {
 	var times timetable
+	var splits SplitWait
 	var sealed []byte // the authority that the shelf is known to have
 	complaint := rate.Sometimes{Interval: time.Minute}
 	loop.Every(ctx, loop.System, lookEvery, func() {
@@ -161,7 +161,7 @@ func (s *Scheduler) takeBackups(ctx context.Context) {
 			}
 		}
 		if began := time.Now(); err == nil && times.due(top, began) {
-			if err = ready(top); err == nil {
+			if err = ready(top, &splits, began); err == nil {
 				if err = s.take(ctx, top, began); err == nil {
 					times.last = began
 				} else {
@@ -176,10 +176,10 @@ func (s *Scheduler) takeBackups(ctx context.Context) {
 }
 
 // ready says what a backup must wait for.
-func ready(top *api.Topology) error {
+func ready(top *api.Topology, splits *SplitWait, now time.Time) error {
 	if recovery := topology.Recovering(top); recovery != nil && topology.IsRestore(recovery) {
 		return errors.New("the restored cluster has yet to be opened") // and may be a rehearsal, whose backup would pass for the newest
-	} else if provision.Splitting(top) != nil {
+	} else if splits.Lasts(top, now) {
 		return errors.New("some splits are under way")
 	}
 	return nil
