@@ -216,7 +216,7 @@ func (s *site) play(ctx context.Context, w workload) (rec *Record, err error) {
 			args[len(args)-1] += "@" + n.zone()
 		}
 	}
-	if s.replicas != 3 {
+	if s.replicas != 3 || s.size >= 5 { // the default would be five
 		args = append(args, fmt.Sprint("--replicas=", s.replicas))
 	}
 	if s.shards > 0 {
