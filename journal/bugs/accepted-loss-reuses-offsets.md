@@ -14,10 +14,14 @@ To doubt every such entry made a plain power cut deliver its last readings twice
 
 **Cost.** If doubted entries had been committed after all, consumers get their readings twice. That takes a lone survivor that was the leader, or five replicas.
 
-**Left.** By reading, an offset can still be used twice in three cases. None was staged.
+**Left, as `loss-keeps-replaced-entries`.** An offset can still be used twice in three cases. The replica's simulation shows each, and none was staged on real processes.
 
 - The survivor's leader sent it an entry, ended before storing that, and then went on with the third node while the survivor was cut off.
 - An operator vouched for the other nodes while the survivor, one of two voters, was away.
 - Among five, damaged survivors that were cut off together elect a leader in their old lineage.
 
-**Tests.** `replica/simulation`: `TestAForkComesBeforeTheEntriesThatTheLostReplicasReplaced`, `TestNoForkComesBeforeEntriesThatAreNotInDoubt` and `TestRandomForcesWithForks`. `lab/simulation`: `TestWhatALeaderStoredWhileCutOffComesAfterTheJump`.
+In the first two, the survivor's disk is what a plain loss leaves: of a follower whose leader stored and committed those entries, and of a leader that did so with the other voter. To doubt them mends the overlap, and repeats readings in that far more common case, which `TestNoForkComesBeforeEntriesThatAreNotInDoubt` forbids.
+A leader that stored each entry before it sent it would end the first, but would add a sync to every commit. In the third, a new lineage would fork in time, but would set aside the survivor that can mend the other's damage.
+The next to try is to doubt all of them, and mark their readings `in_doubt`, as a restore does. Tables and topics would then skip the repeats, and subscriptions would list them.
+
+**Tests.** The expected failures are in `replica/simulation/overlap_test.go`. `replica/simulation`: `TestAForkComesBeforeTheEntriesThatTheLostReplicasReplaced`, `TestNoForkComesBeforeEntriesThatAreNotInDoubt` and `TestRandomForcesWithForks`. `lab/simulation`: `TestWhatALeaderStoredWhileCutOffComesAfterTheJump`.

@@ -1,0 +1,105 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/internal/core/quorum"
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/lab/knownbug"
+)
+
+// expectReusedOffset has stage leave some survivors cut off, with entries that the others then replace. Those others are then lost.
+func expectReusedOffset(t *testing.T, members []id, stage func(*world) (survivors []*node)) {
+	knownbug.Expect(t, "loss-keeps-replaced-entries", func() error {
+		w := newForkingWorld(1)
+		if len(members) == quorum.MaxSize {
+			w.size, w.keepVote = quorum.MaxSize, timing.MarksLast
+		}
+		err := w.play(len(members), members, func() {
+			w.settle()
+			w.awaitAck(time.Second)
+			survivors := stage(w)
+			w.unacked = nil // the others get different readings
+			w.awaitAck(time.Minute)
+			w.wait(time.Second)
+			shown := slices.Clone(w.consumers[0].consumed)
+			for _, n := range w.nodes {
+				if !slices.Contains(survivors, n) {
+					n.crash()
+				}
+			}
+			w.offering, w.unacked = false, nil
+			w.forfeit(survivors[0].status().Commit)
+			clear(w.leaders) // survivors that stay in their lineage may use the others' terms
+			w.heal()
+			w.wait(2 * time.Second)
+			w.force(survivors[0])
+			w.await("the survivors to go on", verdictLimit, func() bool { s := survivors[0].status(); return s.Leader != 0 && s.Applied == s.LastIndex })
+			m := survivors[0].life.machine.(*forkingToy)
+			numbered := m.feed
+			if m.forkedAt >= 0 {
+				numbered = numbered[:m.forkedAt]
+			}
+			if !slices.Equal(numbered, shown[:len(numbered)]) {
+				w.fail("an offset is used twice")
+			}
+			w.offering = true
+		})
+		if err != nil && !strings.Contains(err.Error(), "an offset is used twice") {
+			t.Fatalf("it failed in another way: %v", err)
+		}
+		return err
+	})
+}
+
+func (w *world) allBut(some ...*node) []*node {
+	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return slices.Contains(some, n) })
+}
+
+func TestAForkComesBeforeAnEntryThatItsLeaderNeverStored(t *testing.T) {
+	expectReusedOffset(t, trio, func(w *world) []*node {
+		leader, survivor := w.leader(), w.follower()
+		third := w.allBut(leader, survivor)[0]
+		w.cut[leader.id][third.id], leader.stalledUntil = true, w.now+time.Hour
+		w.wait(150 * ms)
+		w.heal()
+		w.isolate(survivor.id, true, true)
+		leader.life.unsynced = nil
+		leader.kill()
+		leader.stalledUntil = 0
+		leader.start()
+		return []*node{survivor}
+	})
+}
+
+func TestAForkComesBeforeTheEntriesThatAVouchReplaced(t *testing.T) {
+	expectReusedOffset(t, trio, func(w *world) []*node {
+		w.node(3).crash()
+		w.await("the demotion", time.Minute, func() bool { return len(w.node(1).status().Voters) == 2 })
+		w.wait(time.Second)
+		survivor := w.leader()
+		w.isolate(survivor.id, true, true)
+		w.node(3).start()
+		w.wait(3 * time.Second)
+		for _, n := range w.allBut(survivor) {
+			n.do(func(l *life) { l.core.Vouch() })
+		}
+		return []*node{survivor}
+	})
+}
+
+func TestAForkComesBeforeTheReplacedEntriesOfDamagedSurvivors(t *testing.T) {
+	expectReusedOffset(t, quintet, func(w *world) []*node {
+		leader := w.leader()
+		other := w.allBut(leader)[0]
+		w.isolate(leader.id, true, true)
+		w.isolate(other.id, true, true)
+		w.cut[leader.id][other.id], w.cut[other.id][leader.id] = false, false
+		w.wait(150 * ms)
+		leader.damaged, other.damaged, w.givesUp = true, true, true
+		return []*node{leader, other}
+	})
+}
