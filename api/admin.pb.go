@@ -129,6 +129,9 @@ type Meter struct {
 	// If the meter is new, another system has delivered its readings below next_fcnt, so close those counters to
 	// all but the frames that are already kept. Before format level 5, every new meter is put so.
 	Handover bool `protobuf:"varint,70,opt,name=handover,proto3" json:"handover,omitempty"`
+	// With handover: an earlier one had a counter that was over 128 too high, so open those from next_fcnt on, unless a reading has borne it out.
+	// Without this, a second handover opens nothing, since its list may be the older one. It needs format level 6.
+	Reopen bool `protobuf:"varint,213,opt,name=reopen,proto3" json:"reopen,omitempty"`
 	// The version of the frame to expect of it until it is heard: 1 or 2. Both are read in any case. If 0,
 	// the meter keeps its own, and a new one has 1. It is stored from format level 5 on.
 	FrameVersion uint32 `protobuf:"varint,71,opt,name=frame_version,json=frameVersion,proto3" json:"frame_version,omitempty"`
@@ -340,6 +343,13 @@ func (x *Meter) GetUnlessRemoved() bool {
 func (x *Meter) GetHandover() bool {
 	if x != nil {
 		return x.Handover
+	}
+	return false
+}
+
+func (x *Meter) GetReopen() bool {
+	if x != nil {
+		return x.Reopen
 	}
 	return false
 }
@@ -5054,7 +5064,7 @@ const file_admin_proto_rawDesc = "" +
 	"\vadmin.proto\x12\n" +
 	"reweave.v1\x1a\n" +
 	"feed.proto\x1a\n" +
-	"keys.proto\x1a\freport.proto\x1a\fresend.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\xf6\b\n" +
+	"keys.proto\x1a\freport.proto\x1a\fresend.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\x8f\t\n" +
 	"\x05Meter\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x1a\n" +
@@ -5081,7 +5091,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x12keep_other_formats\x185 \x01(\bR\x10keepOtherFormats\x12\x15\n" +
 	"\x06in_use\x186 \x01(\bR\x05inUse\x12%\n" +
 	"\x0eunless_removed\x187 \x01(\bR\runlessRemoved\x12\x1a\n" +
-	"\bhandover\x18F \x01(\bR\bhandover\x12#\n" +
+	"\bhandover\x18F \x01(\bR\bhandover\x12\x17\n" +
+	"\x06reopen\x18\xd5\x01 \x01(\bR\x06reopen\x12#\n" +
 	"\rframe_version\x18G \x01(\rR\fframeVersion\x12%\n" +
 	"\vexternal_id\x18\xc8\x01 \x01(\tH\x02R\n" +
 	"externalId\x88\x01\x01\x12\"\n" +

@@ -57,6 +57,18 @@ func (m *Meter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.Reopen {
+		i--
+		if m.Reopen {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.AppSKeyReplaced {
 		i--
 		if m.AppSKeyReplaced {
@@ -4881,6 +4893,9 @@ func (m *Meter) SizeVT() (n int) {
 	if m.AppSKeyReplaced {
 		n += 3
 	}
+	if m.Reopen {
+		n += 3
+	}
 	if m.DisabledByUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DisabledByUnixMs))
 	}
@@ -7315,6 +7330,26 @@ func (m *Meter) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AppSKeyReplaced = bool(v != 0)
+		case 213:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reopen", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reopen = bool(v != 0)
 		case 230:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DisabledByUnixMs", wireType)

@@ -17,6 +17,8 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/ops/lookup"
 	"fernmoor.example/reweave/internal/ops/meterlist"
 	"fernmoor.example/reweave/internal/ops/report"
@@ -112,6 +114,23 @@ type appKeyFlag struct {
 
 type handoverFlag struct {
 	Handover bool `help:"Another system has delivered a new meter's readings below its counter, so refuse those that stations still hold."`
+	Reopen   bool `help:"With --handover: an earlier handover's counters were too high, so open those in between."`
+}
+
+// check refuses what a node of the last release would ignore in silence.
+func (f handoverFlag) check(ctx context.Context, admin *client.Client) error {
+	if !f.Reopen {
+		return nil
+	}
+	return cmp.Or(refuse(!f.Handover, "--reopen needs --handover"), needsRule(ctx, admin, levels.Corrections, "--reopen"))
+}
+
+func needsRule(ctx context.Context, admin *client.Client, rule levels.Rule, flag string) error {
+	top, err := admin.Topology(ctx)
+	if err != nil {
+		return err
+	}
+	return refuse(!topology.Has(top, rule), flag+" needs the upgrade to be final: run 'reweave cluster finalize' first")
 }
 
 type metersPutCmd struct {
@@ -152,8 +171,11 @@ func (c *metersPutCmd) put(ctx context.Context, mustExist bool) error {
 		return err
 	}
 	m := sessions[0]
-	m.NextFcnt, m.CounterUnknown, m.Pending, m.Handover = c.NextFcnt, false, c.Pending, c.Handover
+	m.NextFcnt, m.CounterUnknown, m.Pending, m.Handover, m.Reopen = c.NextFcnt, false, c.Pending, c.Handover, c.Reopen
 	return c.with(func(admin *client.Client) error {
+		if err := c.handoverFlag.check(ctx, admin); err != nil {
+			return err
+		}
 		if m.ExternalId != nil {
 			if err := checkStoresIDs(ctx, admin); err != nil {
 				return err

@@ -48,6 +48,9 @@ func (c *metersImportCmd) Run(ctx context.Context) error {
 		if _, err := admin.Topology(ctx); err != nil {
 			return err
 		}
+		if err := c.handoverFlag.check(ctx, admin); err != nil {
+			return err
+		}
 		return c.run(ctx, admin)
 	})
 }
@@ -57,7 +60,7 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) (err er
 	if err != nil {
 		return err
 	}
-	defaults.NewMeters, defaults.Handover, defaults.IDColumn, defaults.NoAppSKey = c.NewMeters, c.Handover, c.IDColumn, c.NoAppSKey
+	defaults.NewMeters, defaults.Handover, defaults.Reopen, defaults.IDColumn, defaults.NoAppSKey = c.NewMeters, c.Handover, c.Reopen, c.IDColumn, c.NoAppSKey
 	list, second, err := checkList(ctx, admin, c.File, defaults)
 	if err != nil {
 		return fmt.Errorf("nothing was imported from %s: %w", c.File.Name(), err)

@@ -12,7 +12,7 @@
 
 **Cost.** Such a meter's next 128 readings are taken as late ones. They count as lost until they come, and a rescued one is not acknowledged to the meter. An export that is over 128 counters old lowers a silent meter's counter too, and its losses are counted again at its next reading.
 
-**Handovers.** `handover-closes-too-much` was the same with `--handover`, whose counters are closed. A row now has a mark while nothing else has closed any, and a second handover then opens them again. A reading, a join with another row or a tombstone, and a restore's witness each take the mark away, so no counter can be delivered twice.
+**Handovers.** `handover-closes-too-much` was the same with `--handover`, whose counters are closed. A row now has a mark while nothing else has closed any, and a second handover with `--reopen` then opens them again. A reading, a join with another row or a tombstone, and a restore's witness each take the mark away, so no counter can be delivered twice.
 An ordinary list opens nothing, since it may be older than what the other system has delivered. The mark lies in two bytes that have no use before a reading. A handover from below level 6 has none.
 
 **Tombstones.** `tombstone-keeps-wrong-counter` brought the wrong counter back for good after a second removal. A row's unproven counter is now lowered before it leaves a tombstone. One that was archived below level 6 stays as it is.

@@ -149,3 +149,20 @@ func TestRekeyingUnderLoadLosesAndRepeatsNothing(t *testing.T) {
 		delete(want, l.Session+" "+l.Payload)
 	}
 }
+
+func TestAHandoverIsReopenedOnlyOnRequest(t *testing.T) {
+	s := newSite(t)
+	station, m := s.station(s.credential("station:"+gateway), client.StationOptions{}), newMeter(1, 0)
+	listAt := func(next int, flags string) string {
+		s.write("list.csv", fmt.Sprintf("dev_eui,dev_addr,nwk_s_key,app_s_key,next_fcnt\n0x%016x,0x%s,%X,%X,%d\n", m.eui, m.Addr, m.NwkSKey[:], m.AppSKey[:], next))
+		return "meters import list.csv --profile strong --fport 2 --confirmed " + flags
+	}
+	show := fmt.Sprintf("meters show %016x --json", m.eui)
+	s.run(listAt(30000, "--handover"), "Added 1,")
+	s.run(listAt(20000, "--handover"), "already known 1")
+	s.run(show, "30000")
+	s.refused(listAt(20000, "--reopen"), "needs --handover")
+	s.run(listAt(20000, "--handover --reopen"), "already known 1")
+	s.transmit(station, 20000, m)
+	s.delivered(1)
+}

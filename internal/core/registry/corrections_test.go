@@ -129,7 +129,7 @@ func TestAHeaderThatChangedWithinAReplacedSessionIsCorrected(t *testing.T) {
 	}
 }
 
-func TestOnlyASecondHandoverOpensWhatTheFirstHasClosed(t *testing.T) {
+func TestOnlyAHandoverThatAsksToOpensWhatTheFirstHasClosed(t *testing.T) {
 	c, g := newCluster(3)
 	at := func(next uint32, handover bool) *api.Meter {
 		return with(leanJoin(1, 1), &api.Meter{NextFcnt: next, Handover: handover})
@@ -138,7 +138,10 @@ func TestOnlyASecondHandoverOpensWhatTheFirstHasClosed(t *testing.T) {
 	if mustPut(t, g, at(20_000, false)); c.hear(t, g, joined(1, 1), 100, 20_000) != 0 {
 		t.Error("an ordinary list has opened a counter")
 	}
-	if mustPut(t, g, at(20_000, true)); c.hear(t, g, joined(1, 1), 100, 19_999, 20_001, 20_001) != 1 {
+	if mustPut(t, g, at(20_000, true)); c.hear(t, g, joined(1, 1), 100, 20_000) != 0 {
+		t.Error("an older handover has opened a counter")
+	}
+	if mustPut(t, g, with(at(20_000, true), &api.Meter{Reopen: true})); c.hear(t, g, joined(1, 1), 100, 19_999, 20_001, 20_001) != 1 {
 		t.Errorf("it has %v", sessionsOf(t, g, 1))
 	}
 }

@@ -33,14 +33,14 @@ func settingsIn(changes []*control.SettingsChange) (given []*api.Meter) {
 
 // lowerCounter has a session's frames looked for where a put says. The counter 0 says nothing, since it is given for any join.
 // A network server's is only a lower bound, since that may see none of the meter's frames.
-// Only a handover opens what one has closed, since any other list may be older than the readings that another system has delivered.
+// What a handover has closed opens only if the put asks for that, since any list may be older than the readings that another system has delivered.
 func (c corrections) lowerCounter(r table.Row, m *api.Meter) {
 	was := c.sessions.At(r).Next()
 	if !c.level.Has(levels.Corrections) || m.NextFcnt == 0 || m.CounterUnknown || m.InUse {
 		return
 	}
 	// Readings from below a horizon leave no trace in the row but their marks, which can look like a handover's. A handover sets no horizon.
-	if m.Handover && c.accounts.Horizon(r) == 0 && counters.HandOverAgain(c.counters, r, m.NextFcnt, c.clock) || counters.Lower(c.counters, r, m.NextFcnt, c.clock) {
+	if m.Handover && m.Reopen && c.accounts.Horizon(r) == 0 && counters.HandOverAgain(c.counters, r, m.NextFcnt, c.clock) || counters.Lower(c.counters, r, m.NextFcnt, c.clock) {
 		stats.AfterLowering(c.accounts, r, was, m.NextFcnt)
 		c.sessionChanged(r)
 	}

@@ -168,9 +168,15 @@ func TestATombstoneDoesNotKeepACounterThatWasTooHigh(t *testing.T) {
 	}
 }
 
+func reopenedAt(next uint32) meter {
+	m := newMeter(1, frame.Lean, next)
+	m.Reopen = true
+	return m
+}
+
 func TestTheRightHandoverMendsOneThatWasTooHigh(t *testing.T) {
 	const right, wrong = 20_000, 30_000
-	m := newMeter(1, frame.Lean, right)
+	m := reopenedAt(right)
 	hear := func(r *rig, fcnts ...uint32) {
 		for _, fcnt := range fcnts {
 			r.bring(m, fcnt, 1, 100)
@@ -182,12 +188,13 @@ func TestTheRightHandoverMendsOneThatWasTooHigh(t *testing.T) {
 		right           meter
 		want            []uint32
 	}{
-		"at once":                {right: m, want: []uint32{right, right + 1}},
-		"after a still higher":   {between: func(r *rig) { r.put(listedAt(2 * wrong)) }, right: m, want: []uint32{right, right + 1}},
-		"after a removal":        {between: func(r *rig) { r.remove(m) }, right: m, want: []uint32{right, right + 1}},
-		"after a kept frame":     {before: func(r *rig) { hear(r, right) }, right: m, want: []uint32{right, right + 1}},
-		"not by an ordinary put": {right: listedAt(right)},
-		"not after a reading":    {between: func(r *rig) { hear(r, wrong); r.put(listedAt(2 * wrong)) }, right: m, want: []uint32{wrong}},
+		"at once":                  {right: m, want: []uint32{right, right + 1}},
+		"after a still higher":     {between: func(r *rig) { r.put(listedAt(2 * wrong)) }, right: m, want: []uint32{right, right + 1}},
+		"after a removal":          {between: func(r *rig) { r.remove(m) }, right: m, want: []uint32{right, right + 1}},
+		"after a kept frame":       {before: func(r *rig) { hear(r, right) }, right: m, want: []uint32{right, right + 1}},
+		"not by an ordinary put":   {right: listedAt(right)},
+		"not by an older handover": {right: newMeter(1, frame.Lean, right)},
+		"not after a reading":      {between: func(r *rig) { hear(r, wrong); r.put(listedAt(2 * wrong)) }, right: m, want: []uint32{wrong}},
 		"not once that kept frame is forgotten": {
 			before: func(r *rig) { hear(r, right) }, between: func(r *rig) { r.wait(4 * day); r.run(2 * time.Second) }, right: m, want: []uint32{right},
 		},
@@ -221,7 +228,7 @@ func TestMarksThatLookLikeAHandoversOpenNothing(t *testing.T) {
 	}
 	r.run(10 * time.Second)
 	copy(r.state.sessions.At(0)[record.MICEndsAt:], []byte{0xff, 0xff}) // as the first two readings of one session in 65,536 leave them
-	r.put(newMeter(1, frame.Lean, 100))
+	r.put(reopenedAt(100))
 	r.bring(m, 100, 1, 100)
 	if r.run(10 * time.Second); len(r.readings) != 300 {
 		t.Errorf("300 frames gave %d readings", len(r.readings))

@@ -8,7 +8,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
-// A handover closes counters on a list's word alone, so the next handover may correct it. That is the one way in which a closed
+// A handover closes counters on a list's word alone, so an operator may correct it. That is the one way in which a closed
 // counter opens, and is safe only while the set is known to have given no reading but to the kept frames that keptOnly lists.
 // The row says so by a mark in place of its micEnds, which have no use before a reading. Whatever else closes a counter takes it away.
 

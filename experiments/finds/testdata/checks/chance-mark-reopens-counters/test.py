@@ -49,7 +49,7 @@ def test(rig):
     hear(first)
     need(until(lambda: len(rig.delivered()) == 300, 30, 1), "the backlog did not come")
     m.next = 100
-    rig.load_list(None, "--handover")
+    rig.load_list(None, "--handover", "--reopen")
     frames.reverse()
     hear(second)
     twice = until(lambda: rig.judge(rig.delivered())[1], 10, 1)
