@@ -146,9 +146,10 @@ type Meter struct {
 	AppSKeyFingerprint []byte `protobuf:"bytes,203,opt,name=app_s_key_fingerprint,json=appSKeyFingerprint,proto3" json:"app_s_key_fingerprint,omitempty"`
 	// With no_app_s_key: a live session that is not suspended keeps the key or the fingerprint that it has. Below format level 6 it loses that.
 	KeepAppSKey bool `protobuf:"varint,210,opt,name=keep_app_s_key,json=keepAppSKey,proto3" json:"keep_app_s_key,omitempty"`
-	// If the session is disabled and has another AppSKey, the meter really used that, so the frames from before its server last had it keep it.
-	// Without this, that key counts as a mistake, and all frames that have yet to be delivered get this one. It needs format level 6.
-	AppSKeyReplaced bool `protobuf:"varint,211,opt,name=app_s_key_replaced,json=appSKeyReplaced,proto3" json:"app_s_key_replaced,omitempty"`
+	// When the meter got this AppSKey in place of the one that its session had before. It needs format level 6. If it is absent, the
+	// earlier frames that cannot show their key are kept until a put has it, provided that the session was suspended or disabled, or in_use
+	// is set. Any other change then counts as the correction of a key that the meter never used.
+	AppSKeySince *KeyChange `protobuf:"bytes,212,opt,name=app_s_key_since,json=appSKeySince,proto3" json:"app_s_key_since,omitempty"`
 	// In RemoveMetersRequest.sessions: the latest time at which its device can have been disabled, if its server says. Until a restored
 	// cluster is open, the meter delivers what was heard before then. Without it, the device counts as disabled since the backup.
 	DisabledByUnixMs int64 `protobuf:"varint,230,opt,name=disabled_by_unix_ms,json=disabledByUnixMs,proto3" json:"disabled_by_unix_ms,omitempty"`
@@ -396,11 +397,11 @@ func (x *Meter) GetKeepAppSKey() bool {
 	return false
 }
 
-func (x *Meter) GetAppSKeyReplaced() bool {
+func (x *Meter) GetAppSKeySince() *KeyChange {
 	if x != nil {
-		return x.AppSKeyReplaced
+		return x.AppSKeySince
 	}
-	return false
+	return nil
 }
 
 func (x *Meter) GetDisabledByUnixMs() int64 {
@@ -409,6 +410,91 @@ func (x *Meter) GetDisabledByUnixMs() int64 {
 	}
 	return 0
 }
+
+// KeyChange divides a session's frames between two AppSKeys.
+type KeyChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to At:
+	//
+	//	*KeyChange_UnixMs
+	//	*KeyChange_Fcnt
+	At            isKeyChange_At `protobuf_oneof:"at"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyChange) Reset() {
+	*x = KeyChange{}
+	mi := &file_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyChange) ProtoMessage() {}
+
+func (x *KeyChange) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyChange.ProtoReflect.Descriptor instead.
+func (*KeyChange) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *KeyChange) GetAt() isKeyChange_At {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *KeyChange) GetUnixMs() int64 {
+	if x != nil {
+		if x, ok := x.At.(*KeyChange_UnixMs); ok {
+			return x.UnixMs
+		}
+	}
+	return 0
+}
+
+func (x *KeyChange) GetFcnt() uint32 {
+	if x != nil {
+		if x, ok := x.At.(*KeyChange_Fcnt); ok {
+			return x.Fcnt
+		}
+	}
+	return 0
+}
+
+type isKeyChange_At interface {
+	isKeyChange_At()
+}
+
+type KeyChange_UnixMs struct {
+	// The frames that were heard from then on have the new key. One whose time is a guess goes by its neighbours' counters, or is kept.
+	UnixMs int64 `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3,oneof"`
+}
+
+type KeyChange_Fcnt struct {
+	// The first counter with the new key. 0 says that the old key was a mistake.
+	Fcnt uint32 `protobuf:"varint,2,opt,name=fcnt,proto3,oneof"`
+}
+
+func (*KeyChange_UnixMs) isKeyChange_At() {}
+
+func (*KeyChange_Fcnt) isKeyChange_At() {}
 
 type ConfigureMetersResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -421,7 +507,7 @@ type ConfigureMetersResponse struct {
 
 func (x *ConfigureMetersResponse) Reset() {
 	*x = ConfigureMetersResponse{}
-	mi := &file_admin_proto_msgTypes[1]
+	mi := &file_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +519,7 @@ func (x *ConfigureMetersResponse) String() string {
 func (*ConfigureMetersResponse) ProtoMessage() {}
 
 func (x *ConfigureMetersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[1]
+	mi := &file_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +532,7 @@ func (x *ConfigureMetersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureMetersResponse.ProtoReflect.Descriptor instead.
 func (*ConfigureMetersResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{1}
+	return file_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ConfigureMetersResponse) GetConfigured() uint32 {
@@ -472,7 +558,7 @@ type FindMetersRequest struct {
 
 func (x *FindMetersRequest) Reset() {
 	*x = FindMetersRequest{}
-	mi := &file_admin_proto_msgTypes[2]
+	mi := &file_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +570,7 @@ func (x *FindMetersRequest) String() string {
 func (*FindMetersRequest) ProtoMessage() {}
 
 func (x *FindMetersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[2]
+	mi := &file_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +583,7 @@ func (x *FindMetersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindMetersRequest.ProtoReflect.Descriptor instead.
 func (*FindMetersRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{2}
+	return file_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FindMetersRequest) GetExternalIds() []string {
@@ -517,7 +603,7 @@ type FoundMeters struct {
 
 func (x *FoundMeters) Reset() {
 	*x = FoundMeters{}
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +615,7 @@ func (x *FoundMeters) String() string {
 func (*FoundMeters) ProtoMessage() {}
 
 func (x *FoundMeters) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +628,7 @@ func (x *FoundMeters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundMeters.ProtoReflect.Descriptor instead.
 func (*FoundMeters) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{3}
+	return file_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FoundMeters) GetMeters() []*MeterInfo {
@@ -568,7 +654,7 @@ type UplinkFormat struct {
 
 func (x *UplinkFormat) Reset() {
 	*x = UplinkFormat{}
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +666,7 @@ func (x *UplinkFormat) String() string {
 func (*UplinkFormat) ProtoMessage() {}
 
 func (x *UplinkFormat) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +679,7 @@ func (x *UplinkFormat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UplinkFormat.ProtoReflect.Descriptor instead.
 func (*UplinkFormat) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{4}
+	return file_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UplinkFormat) GetReadingBytes() uint32 {
@@ -646,7 +732,7 @@ type GetTicketRequest struct {
 
 func (x *GetTicketRequest) Reset() {
 	*x = GetTicketRequest{}
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +744,7 @@ func (x *GetTicketRequest) String() string {
 func (*GetTicketRequest) ProtoMessage() {}
 
 func (x *GetTicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +757,7 @@ func (x *GetTicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTicketRequest.ProtoReflect.Descriptor instead.
 func (*GetTicketRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{5}
+	return file_admin_proto_rawDescGZIP(), []int{6}
 }
 
 type Ticket struct {
@@ -684,7 +770,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +782,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +795,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{6}
+	return file_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Ticket) GetTicket() []byte {
@@ -729,7 +815,7 @@ type PutMetersRequest struct {
 
 func (x *PutMetersRequest) Reset() {
 	*x = PutMetersRequest{}
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +827,7 @@ func (x *PutMetersRequest) String() string {
 func (*PutMetersRequest) ProtoMessage() {}
 
 func (x *PutMetersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +840,7 @@ func (x *PutMetersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutMetersRequest.ProtoReflect.Descriptor instead.
 func (*PutMetersRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{7}
+	return file_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PutMetersRequest) GetMeters() []*Meter {
@@ -798,13 +884,15 @@ type PutMetersResponse struct {
 	// Meters that were refused because confirmed or adr would change, which a format that they keep shares. A call
 	// with any fails as INVALID_ARGUMENT, after storing the rest, and has its response in the status's details.
 	SharedFlagDevEuis []uint64 `protobuf:"fixed64,81,rep,packed,name=shared_flag_dev_euis,json=sharedFlagDevEuis,proto3" json:"shared_flag_dev_euis,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Meters that have been stored with another AppSKey, and whose earlier frames wait for a put with app_s_key_since.
+	OldKeyDevEuis []uint64 `protobuf:"fixed64,82,rep,packed,name=old_key_dev_euis,json=oldKeyDevEuis,proto3" json:"old_key_dev_euis,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutMetersResponse) Reset() {
 	*x = PutMetersResponse{}
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +904,7 @@ func (x *PutMetersResponse) String() string {
 func (*PutMetersResponse) ProtoMessage() {}
 
 func (x *PutMetersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +917,7 @@ func (x *PutMetersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutMetersResponse.ProtoReflect.Descriptor instead.
 func (*PutMetersResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{8}
+	return file_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PutMetersResponse) GetAdded() uint32 {
@@ -916,6 +1004,13 @@ func (x *PutMetersResponse) GetSharedFlagDevEuis() []uint64 {
 	return nil
 }
 
+func (x *PutMetersResponse) GetOldKeyDevEuis() []uint64 {
+	if x != nil {
+		return x.OldKeyDevEuis
+	}
+	return nil
+}
+
 // MixedKeys is a meter that was given with one new key and one old one.
 type MixedKeys struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -928,7 +1023,7 @@ type MixedKeys struct {
 
 func (x *MixedKeys) Reset() {
 	*x = MixedKeys{}
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1035,7 @@ func (x *MixedKeys) String() string {
 func (*MixedKeys) ProtoMessage() {}
 
 func (x *MixedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1048,7 @@ func (x *MixedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MixedKeys.ProtoReflect.Descriptor instead.
 func (*MixedKeys) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{9}
+	return file_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MixedKeys) GetDevEui() uint64 {
@@ -982,7 +1077,7 @@ type KeyConflict struct {
 
 func (x *KeyConflict) Reset() {
 	*x = KeyConflict{}
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1089,7 @@ func (x *KeyConflict) String() string {
 func (*KeyConflict) ProtoMessage() {}
 
 func (x *KeyConflict) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1102,7 @@ func (x *KeyConflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyConflict.ProtoReflect.Descriptor instead.
 func (*KeyConflict) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{10}
+	return file_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *KeyConflict) GetDevEui() uint64 {
@@ -1050,7 +1145,7 @@ type RemoveMetersRequest struct {
 
 func (x *RemoveMetersRequest) Reset() {
 	*x = RemoveMetersRequest{}
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1157,7 @@ func (x *RemoveMetersRequest) String() string {
 func (*RemoveMetersRequest) ProtoMessage() {}
 
 func (x *RemoveMetersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1170,7 @@ func (x *RemoveMetersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMetersRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMetersRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{11}
+	return file_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RemoveMetersRequest) GetDevEuis() []uint64 {
@@ -1127,7 +1222,7 @@ type RemoveMetersResponse struct {
 
 func (x *RemoveMetersResponse) Reset() {
 	*x = RemoveMetersResponse{}
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1234,7 @@ func (x *RemoveMetersResponse) String() string {
 func (*RemoveMetersResponse) ProtoMessage() {}
 
 func (x *RemoveMetersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1247,7 @@ func (x *RemoveMetersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMetersResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMetersResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{12}
+	return file_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RemoveMetersResponse) GetRemoved() uint32 {
@@ -1189,7 +1284,7 @@ type ListKeptRequest struct {
 
 func (x *ListKeptRequest) Reset() {
 	*x = ListKeptRequest{}
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1296,7 @@ func (x *ListKeptRequest) String() string {
 func (*ListKeptRequest) ProtoMessage() {}
 
 func (x *ListKeptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1309,7 @@ func (x *ListKeptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeptRequest.ProtoReflect.Descriptor instead.
 func (*ListKeptRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{13}
+	return file_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListKeptRequest) GetShard() uint32 {
@@ -1251,7 +1346,7 @@ type KeptPage struct {
 
 func (x *KeptPage) Reset() {
 	*x = KeptPage{}
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1358,7 @@ func (x *KeptPage) String() string {
 func (*KeptPage) ProtoMessage() {}
 
 func (x *KeptPage) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1371,7 @@ func (x *KeptPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptPage.ProtoReflect.Descriptor instead.
 func (*KeptPage) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{14}
+	return file_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *KeptPage) GetAddresses() []*KeptAddress {
@@ -1315,7 +1410,7 @@ type KeptAddress struct {
 
 func (x *KeptAddress) Reset() {
 	*x = KeptAddress{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1422,7 @@ func (x *KeptAddress) String() string {
 func (*KeptAddress) ProtoMessage() {}
 
 func (x *KeptAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1435,7 @@ func (x *KeptAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptAddress.ProtoReflect.Descriptor instead.
 func (*KeptAddress) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *KeptAddress) GetDevAddr() uint32 {
@@ -1387,7 +1482,7 @@ type GetMeterRequest struct {
 
 func (x *GetMeterRequest) Reset() {
 	*x = GetMeterRequest{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1494,7 @@ func (x *GetMeterRequest) String() string {
 func (*GetMeterRequest) ProtoMessage() {}
 
 func (x *GetMeterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1507,7 @@ func (x *GetMeterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMeterRequest.ProtoReflect.Descriptor instead.
 func (*GetMeterRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetMeterRequest) GetDevEui() uint64 {
@@ -1434,7 +1529,7 @@ type MeterInfo struct {
 
 func (x *MeterInfo) Reset() {
 	*x = MeterInfo{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1541,7 @@ func (x *MeterInfo) String() string {
 func (*MeterInfo) ProtoMessage() {}
 
 func (x *MeterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1554,7 @@ func (x *MeterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterInfo.ProtoReflect.Descriptor instead.
 func (*MeterInfo) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MeterInfo) GetDevEui() uint64 {
@@ -1530,7 +1625,7 @@ type SessionInfo struct {
 
 func (x *SessionInfo) Reset() {
 	*x = SessionInfo{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1637,7 @@ func (x *SessionInfo) String() string {
 func (*SessionInfo) ProtoMessage() {}
 
 func (x *SessionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1650,7 @@ func (x *SessionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionInfo.ProtoReflect.Descriptor instead.
 func (*SessionInfo) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SessionInfo) GetSession() uint64 {
@@ -1751,7 +1846,7 @@ type Arrears struct {
 
 func (x *Arrears) Reset() {
 	*x = Arrears{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1858,7 @@ func (x *Arrears) String() string {
 func (*Arrears) ProtoMessage() {}
 
 func (x *Arrears) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1871,7 @@ func (x *Arrears) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrears.ProtoReflect.Descriptor instead.
 func (*Arrears) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Arrears) GetSinceUnixMs() int64 {
@@ -1838,7 +1933,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1945,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1958,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Silence) GetSinceUnixMs() int64 {
@@ -1906,7 +2001,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2013,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2026,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ExplainRequest) GetDevEui() uint64 {
@@ -1978,7 +2073,7 @@ type Explanation struct {
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2085,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2098,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Explanation) GetMeter() *MeterInfo {
@@ -2067,7 +2162,7 @@ type MeterHistoryRequest struct {
 
 func (x *MeterHistoryRequest) Reset() {
 	*x = MeterHistoryRequest{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2174,7 @@ func (x *MeterHistoryRequest) String() string {
 func (*MeterHistoryRequest) ProtoMessage() {}
 
 func (x *MeterHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2187,7 @@ func (x *MeterHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterHistoryRequest.ProtoReflect.Descriptor instead.
 func (*MeterHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MeterHistoryRequest) GetDevEui() uint64 {
@@ -2142,7 +2237,7 @@ type MeterHistory struct {
 
 func (x *MeterHistory) Reset() {
 	*x = MeterHistory{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2249,7 @@ func (x *MeterHistory) String() string {
 func (*MeterHistory) ProtoMessage() {}
 
 func (x *MeterHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2262,7 @@ func (x *MeterHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterHistory.ProtoReflect.Descriptor instead.
 func (*MeterHistory) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MeterHistory) GetMeter() *MeterInfo {
@@ -2266,7 +2361,7 @@ type ListMetersRequest struct {
 
 func (x *ListMetersRequest) Reset() {
 	*x = ListMetersRequest{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2373,7 @@ func (x *ListMetersRequest) String() string {
 func (*ListMetersRequest) ProtoMessage() {}
 
 func (x *ListMetersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2386,7 @@ func (x *ListMetersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMetersRequest.ProtoReflect.Descriptor instead.
 func (*ListMetersRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListMetersRequest) GetShard() uint32 {
@@ -2373,7 +2468,7 @@ type MeterPage struct {
 
 func (x *MeterPage) Reset() {
 	*x = MeterPage{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2480,7 @@ func (x *MeterPage) String() string {
 func (*MeterPage) ProtoMessage() {}
 
 func (x *MeterPage) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2493,7 @@ func (x *MeterPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterPage.ProtoReflect.Descriptor instead.
 func (*MeterPage) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MeterPage) GetSessions() []*ListedSession {
@@ -2454,7 +2549,7 @@ type ListedSession struct {
 
 func (x *ListedSession) Reset() {
 	*x = ListedSession{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2561,7 @@ func (x *ListedSession) String() string {
 func (*ListedSession) ProtoMessage() {}
 
 func (x *ListedSession) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2574,7 @@ func (x *ListedSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedSession.ProtoReflect.Descriptor instead.
 func (*ListedSession) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListedSession) GetInfo() *SessionInfo {
@@ -2539,7 +2634,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2646,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2659,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StatusRequest) GetDetail() bool {
@@ -2599,7 +2694,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2706,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2719,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ClusterStatus) GetTopology() *Topology {
@@ -2713,7 +2808,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2820,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2833,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{30}
+	return file_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -3026,7 +3121,7 @@ type SlowNode struct {
 
 func (x *SlowNode) Reset() {
 	*x = SlowNode{}
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3038,7 +3133,7 @@ func (x *SlowNode) String() string {
 func (*SlowNode) ProtoMessage() {}
 
 func (x *SlowNode) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3051,7 +3146,7 @@ func (x *SlowNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowNode.ProtoReflect.Descriptor instead.
 func (*SlowNode) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{31}
+	return file_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SlowNode) GetLeads() []uint32 {
@@ -3083,7 +3178,7 @@ type SecondPassStatus struct {
 
 func (x *SecondPassStatus) Reset() {
 	*x = SecondPassStatus{}
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3095,7 +3190,7 @@ func (x *SecondPassStatus) String() string {
 func (*SecondPassStatus) ProtoMessage() {}
 
 func (x *SecondPassStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3108,7 +3203,7 @@ func (x *SecondPassStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecondPassStatus.ProtoReflect.Descriptor instead.
 func (*SecondPassStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{32}
+	return file_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SecondPassStatus) GetReachS() float64 {
@@ -3149,7 +3244,7 @@ type TroubledMeter struct {
 
 func (x *TroubledMeter) Reset() {
 	*x = TroubledMeter{}
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3161,7 +3256,7 @@ func (x *TroubledMeter) String() string {
 func (*TroubledMeter) ProtoMessage() {}
 
 func (x *TroubledMeter) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3174,7 +3269,7 @@ func (x *TroubledMeter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TroubledMeter.ProtoReflect.Descriptor instead.
 func (*TroubledMeter) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{33}
+	return file_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TroubledMeter) GetDevEui() uint64 {
@@ -3216,7 +3311,7 @@ type ReportsSince struct {
 
 func (x *ReportsSince) Reset() {
 	*x = ReportsSince{}
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3323,7 @@ func (x *ReportsSince) String() string {
 func (*ReportsSince) ProtoMessage() {}
 
 func (x *ReportsSince) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3241,7 +3336,7 @@ func (x *ReportsSince) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportsSince.ProtoReflect.Descriptor instead.
 func (*ReportsSince) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{34}
+	return file_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReportsSince) GetReports() uint64 {
@@ -3277,7 +3372,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3289,7 +3384,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3302,7 +3397,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{35}
+	return file_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Credentials) GetOwnStep() uint32 {
@@ -3353,7 +3448,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3365,7 +3460,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3378,7 +3473,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{36}
+	return file_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Holder) GetIdentity() string {
@@ -3470,7 +3565,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3482,7 +3577,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3495,7 +3590,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{37}
+	return file_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -3658,7 +3753,7 @@ type Trend struct {
 
 func (x *Trend) Reset() {
 	*x = Trend{}
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3670,7 +3765,7 @@ func (x *Trend) String() string {
 func (*Trend) ProtoMessage() {}
 
 func (x *Trend) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3683,7 +3778,7 @@ func (x *Trend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trend.ProtoReflect.Descriptor instead.
 func (*Trend) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{38}
+	return file_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Trend) GetUsualVerdictsPerS() float64 {
@@ -3803,7 +3898,7 @@ type ShardTotals struct {
 
 func (x *ShardTotals) Reset() {
 	*x = ShardTotals{}
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3815,7 +3910,7 @@ func (x *ShardTotals) String() string {
 func (*ShardTotals) ProtoMessage() {}
 
 func (x *ShardTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3828,7 +3923,7 @@ func (x *ShardTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTotals.ProtoReflect.Descriptor instead.
 func (*ShardTotals) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{39}
+	return file_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ShardTotals) GetSessions() uint64 {
@@ -4092,7 +4187,7 @@ type ConsumerLag struct {
 
 func (x *ConsumerLag) Reset() {
 	*x = ConsumerLag{}
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4104,7 +4199,7 @@ func (x *ConsumerLag) String() string {
 func (*ConsumerLag) ProtoMessage() {}
 
 func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4117,7 +4212,7 @@ func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerLag.ProtoReflect.Descriptor instead.
 func (*ConsumerLag) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{40}
+	return file_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ConsumerLag) GetName() string {
@@ -4183,7 +4278,7 @@ type StationStatus struct {
 
 func (x *StationStatus) Reset() {
 	*x = StationStatus{}
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4195,7 +4290,7 @@ func (x *StationStatus) String() string {
 func (*StationStatus) ProtoMessage() {}
 
 func (x *StationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4208,7 +4303,7 @@ func (x *StationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StationStatus.ProtoReflect.Descriptor instead.
 func (*StationStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{41}
+	return file_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StationStatus) GetStation() uint64 {
@@ -4312,7 +4407,7 @@ type MeterTrouble struct {
 
 func (x *MeterTrouble) Reset() {
 	*x = MeterTrouble{}
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4324,7 +4419,7 @@ func (x *MeterTrouble) String() string {
 func (*MeterTrouble) ProtoMessage() {}
 
 func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4337,7 +4432,7 @@ func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterTrouble.ProtoReflect.Descriptor instead.
 func (*MeterTrouble) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{42}
+	return file_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *MeterTrouble) GetDevEui() uint64 {
@@ -4404,7 +4499,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4416,7 +4511,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4429,7 +4524,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{43}
+	return file_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *TopologyChange) GetChange() isTopologyChange_Change {
@@ -4634,7 +4729,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4646,7 +4741,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4659,7 +4754,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{44}
+	return file_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RecoveryStep) GetName() uint64 {
@@ -4710,7 +4805,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4722,7 +4817,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4735,7 +4830,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{45}
+	return file_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Split) GetShards() []uint32 {
@@ -4756,7 +4851,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_admin_proto_msgTypes[46]
+	mi := &file_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4768,7 +4863,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[46]
+	mi := &file_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4781,7 +4876,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{46}
+	return file_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Replacement) GetOld() uint32 {
@@ -4807,7 +4902,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4819,7 +4914,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4832,7 +4927,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{47}
+	return file_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *VouchRequest) GetNodes() []uint32 {
@@ -4850,7 +4945,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_admin_proto_msgTypes[48]
+	mi := &file_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4862,7 +4957,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[48]
+	mi := &file_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4875,7 +4970,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{48}
+	return file_admin_proto_rawDescGZIP(), []int{49}
 }
 
 type DiscardSetAsideRequest struct {
@@ -4887,7 +4982,7 @@ type DiscardSetAsideRequest struct {
 
 func (x *DiscardSetAsideRequest) Reset() {
 	*x = DiscardSetAsideRequest{}
-	mi := &file_admin_proto_msgTypes[49]
+	mi := &file_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4899,7 +4994,7 @@ func (x *DiscardSetAsideRequest) String() string {
 func (*DiscardSetAsideRequest) ProtoMessage() {}
 
 func (x *DiscardSetAsideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[49]
+	mi := &file_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4912,7 +5007,7 @@ func (x *DiscardSetAsideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardSetAsideRequest.ProtoReflect.Descriptor instead.
 func (*DiscardSetAsideRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{49}
+	return file_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *DiscardSetAsideRequest) GetNode() uint32 {
@@ -4930,7 +5025,7 @@ type DiscardSetAsideResponse struct {
 
 func (x *DiscardSetAsideResponse) Reset() {
 	*x = DiscardSetAsideResponse{}
-	mi := &file_admin_proto_msgTypes[50]
+	mi := &file_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4942,7 +5037,7 @@ func (x *DiscardSetAsideResponse) String() string {
 func (*DiscardSetAsideResponse) ProtoMessage() {}
 
 func (x *DiscardSetAsideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[50]
+	mi := &file_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4955,7 +5050,7 @@ func (x *DiscardSetAsideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardSetAsideResponse.ProtoReflect.Descriptor instead.
 func (*DiscardSetAsideResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{50}
+	return file_admin_proto_rawDescGZIP(), []int{51}
 }
 
 type AcceptLossRequest struct {
@@ -4970,7 +5065,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_admin_proto_msgTypes[51]
+	mi := &file_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4982,7 +5077,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[51]
+	mi := &file_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4995,7 +5090,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{51}
+	return file_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AcceptLossRequest) GetGroups() []uint32 {
@@ -5022,7 +5117,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_admin_proto_msgTypes[52]
+	mi := &file_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5034,7 +5129,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[52]
+	mi := &file_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5047,7 +5142,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{52}
+	return file_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *AcceptLossResponse) GetForced() []uint32 {
@@ -5064,7 +5159,7 @@ const file_admin_proto_rawDesc = "" +
 	"\vadmin.proto\x12\n" +
 	"reweave.v1\x1a\n" +
 	"feed.proto\x1a\n" +
-	"keys.proto\x1a\freport.proto\x1a\fresend.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\x8f\t\n" +
+	"keys.proto\x1a\freport.proto\x1a\fresend.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\xa8\t\n" +
 	"\x05Meter\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x1a\n" +
@@ -5099,12 +5194,16 @@ const file_admin_proto_rawDesc = "" +
 	"\fkeep_profile\x18\xc9\x01 \x01(\bR\vkeepProfile\x12 \n" +
 	"\fno_app_s_key\x18\xca\x01 \x01(\bR\tnoAppSKey\x122\n" +
 	"\x15app_s_key_fingerprint\x18\xcb\x01 \x01(\fR\x12appSKeyFingerprint\x12$\n" +
-	"\x0ekeep_app_s_key\x18\xd2\x01 \x01(\bR\vkeepAppSKey\x12,\n" +
-	"\x12app_s_key_replaced\x18\xd3\x01 \x01(\bR\x0fappSKeyReplaced\x12.\n" +
+	"\x0ekeep_app_s_key\x18\xd2\x01 \x01(\bR\vkeepAppSKey\x12=\n" +
+	"\x0fapp_s_key_since\x18\xd4\x01 \x01(\v2\x15.reweave.v1.KeyChangeR\fappSKeySince\x12.\n" +
 	"\x13disabled_by_unix_ms\x18\xe6\x01 \x01(\x03R\x10disabledByUnixMsB\a\n" +
 	"\x05_typeB\r\n" +
 	"\v_interval_sB\x0e\n" +
-	"\f_external_id\"c\n" +
+	"\f_external_idJ\x06\b\xd3\x01\x10\xd4\x01\"B\n" +
+	"\tKeyChange\x12\x19\n" +
+	"\aunix_ms\x18\x01 \x01(\x03H\x00R\x06unixMs\x12\x14\n" +
+	"\x04fcnt\x18\x02 \x01(\rH\x00R\x04fcntB\x04\n" +
+	"\x02at\"c\n" +
 	"\x17ConfigureMetersResponse\x12\x1e\n" +
 	"\n" +
 	"configured\x18\x01 \x01(\rR\n" +
@@ -5126,7 +5225,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\"U\n" +
 	"\x10PutMetersRequest\x12)\n" +
 	"\x06meters\x18\x01 \x03(\v2\x11.reweave.v1.MeterR\x06meters\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\fR\x06ticket\"\xd6\x03\n" +
+	"\x06ticket\x18\x02 \x01(\fR\x06ticket\"\xff\x03\n" +
 	"\x11PutMetersResponse\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\rR\x05added\x12\x18\n" +
 	"\arekeyed\x18\x02 \x01(\rR\arekeyed\x12\x14\n" +
@@ -5143,7 +5242,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x10removed_dev_euis\x183 \x03(\x06R\x0eremovedDevEuis\x12\x1f\n" +
 	"\vperhaps_new\x18P \x01(\rR\n" +
 	"perhapsNew\x12/\n" +
-	"\x14shared_flag_dev_euis\x18Q \x03(\x06R\x11sharedFlagDevEuis\"G\n" +
+	"\x14shared_flag_dev_euis\x18Q \x03(\x06R\x11sharedFlagDevEuis\x12'\n" +
+	"\x10old_key_dev_euis\x18R \x03(\x06R\roldKeyDevEuis\"G\n" +
 	"\tMixedKeys\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12!\n" +
 	"\rnew_app_s_key\x18\x02 \x01(\bR\n" +
@@ -5547,187 +5647,189 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_admin_proto_goTypes = []any{
 	(SessionState)(0),               // 0: reweave.v1.SessionState
 	(*Meter)(nil),                   // 1: reweave.v1.Meter
-	(*ConfigureMetersResponse)(nil), // 2: reweave.v1.ConfigureMetersResponse
-	(*FindMetersRequest)(nil),       // 3: reweave.v1.FindMetersRequest
-	(*FoundMeters)(nil),             // 4: reweave.v1.FoundMeters
-	(*UplinkFormat)(nil),            // 5: reweave.v1.UplinkFormat
-	(*GetTicketRequest)(nil),        // 6: reweave.v1.GetTicketRequest
-	(*Ticket)(nil),                  // 7: reweave.v1.Ticket
-	(*PutMetersRequest)(nil),        // 8: reweave.v1.PutMetersRequest
-	(*PutMetersResponse)(nil),       // 9: reweave.v1.PutMetersResponse
-	(*MixedKeys)(nil),               // 10: reweave.v1.MixedKeys
-	(*KeyConflict)(nil),             // 11: reweave.v1.KeyConflict
-	(*RemoveMetersRequest)(nil),     // 12: reweave.v1.RemoveMetersRequest
-	(*RemoveMetersResponse)(nil),    // 13: reweave.v1.RemoveMetersResponse
-	(*ListKeptRequest)(nil),         // 14: reweave.v1.ListKeptRequest
-	(*KeptPage)(nil),                // 15: reweave.v1.KeptPage
-	(*KeptAddress)(nil),             // 16: reweave.v1.KeptAddress
-	(*GetMeterRequest)(nil),         // 17: reweave.v1.GetMeterRequest
-	(*MeterInfo)(nil),               // 18: reweave.v1.MeterInfo
-	(*SessionInfo)(nil),             // 19: reweave.v1.SessionInfo
-	(*Arrears)(nil),                 // 20: reweave.v1.Arrears
-	(*Silence)(nil),                 // 21: reweave.v1.Silence
-	(*ExplainRequest)(nil),          // 22: reweave.v1.ExplainRequest
-	(*Explanation)(nil),             // 23: reweave.v1.Explanation
-	(*MeterHistoryRequest)(nil),     // 24: reweave.v1.MeterHistoryRequest
-	(*MeterHistory)(nil),            // 25: reweave.v1.MeterHistory
-	(*ListMetersRequest)(nil),       // 26: reweave.v1.ListMetersRequest
-	(*MeterPage)(nil),               // 27: reweave.v1.MeterPage
-	(*ListedSession)(nil),           // 28: reweave.v1.ListedSession
-	(*StatusRequest)(nil),           // 29: reweave.v1.StatusRequest
-	(*ClusterStatus)(nil),           // 30: reweave.v1.ClusterStatus
-	(*NodeStatus)(nil),              // 31: reweave.v1.NodeStatus
-	(*SlowNode)(nil),                // 32: reweave.v1.SlowNode
-	(*SecondPassStatus)(nil),        // 33: reweave.v1.SecondPassStatus
-	(*TroubledMeter)(nil),           // 34: reweave.v1.TroubledMeter
-	(*ReportsSince)(nil),            // 35: reweave.v1.ReportsSince
-	(*Credentials)(nil),             // 36: reweave.v1.Credentials
-	(*Holder)(nil),                  // 37: reweave.v1.Holder
-	(*ReplicaStatus)(nil),           // 38: reweave.v1.ReplicaStatus
-	(*Trend)(nil),                   // 39: reweave.v1.Trend
-	(*ShardTotals)(nil),             // 40: reweave.v1.ShardTotals
-	(*ConsumerLag)(nil),             // 41: reweave.v1.ConsumerLag
-	(*StationStatus)(nil),           // 42: reweave.v1.StationStatus
-	(*MeterTrouble)(nil),            // 43: reweave.v1.MeterTrouble
-	(*TopologyChange)(nil),          // 44: reweave.v1.TopologyChange
-	(*RecoveryStep)(nil),            // 45: reweave.v1.RecoveryStep
-	(*Split)(nil),                   // 46: reweave.v1.Split
-	(*Replacement)(nil),             // 47: reweave.v1.Replacement
-	(*VouchRequest)(nil),            // 48: reweave.v1.VouchRequest
-	(*VouchResponse)(nil),           // 49: reweave.v1.VouchResponse
-	(*DiscardSetAsideRequest)(nil),  // 50: reweave.v1.DiscardSetAsideRequest
-	(*DiscardSetAsideResponse)(nil), // 51: reweave.v1.DiscardSetAsideResponse
-	(*AcceptLossRequest)(nil),       // 52: reweave.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),      // 53: reweave.v1.AcceptLossResponse
-	nil,                             // 54: reweave.v1.Trend.StalledSEntry
-	(Profile)(0),                    // 55: reweave.v1.Profile
-	(*Reading)(nil),                 // 56: reweave.v1.Reading
-	(*Verdict)(nil),                 // 57: reweave.v1.Verdict
-	(*Forgotten)(nil),               // 58: reweave.v1.Forgotten
-	(*Topology)(nil),                // 59: reweave.v1.Topology
-	(*Forwarder)(nil),               // 60: reweave.v1.Forwarder
-	(Reason)(0),                     // 61: reweave.v1.Reason
-	(*PayloadLooks)(nil),            // 62: reweave.v1.PayloadLooks
-	(*Position)(nil),                // 63: reweave.v1.Position
-	(*Spool)(nil),                   // 64: reweave.v1.Spool
-	(*Resending)(nil),               // 65: reweave.v1.Resending
-	(*Node)(nil),                    // 66: reweave.v1.Node
-	(*Revocation)(nil),              // 67: reweave.v1.Revocation
-	(*Backups)(nil),                 // 68: reweave.v1.Backups
-	(*NamedCount)(nil),              // 69: reweave.v1.NamedCount
-	(*CorrectReadingsRequest)(nil),  // 70: reweave.v1.CorrectReadingsRequest
-	(*AccountsRequest)(nil),         // 71: reweave.v1.AccountsRequest
-	(*Corrections)(nil),             // 72: reweave.v1.Corrections
-	(*Accounts)(nil),                // 73: reweave.v1.Accounts
+	(*KeyChange)(nil),               // 2: reweave.v1.KeyChange
+	(*ConfigureMetersResponse)(nil), // 3: reweave.v1.ConfigureMetersResponse
+	(*FindMetersRequest)(nil),       // 4: reweave.v1.FindMetersRequest
+	(*FoundMeters)(nil),             // 5: reweave.v1.FoundMeters
+	(*UplinkFormat)(nil),            // 6: reweave.v1.UplinkFormat
+	(*GetTicketRequest)(nil),        // 7: reweave.v1.GetTicketRequest
+	(*Ticket)(nil),                  // 8: reweave.v1.Ticket
+	(*PutMetersRequest)(nil),        // 9: reweave.v1.PutMetersRequest
+	(*PutMetersResponse)(nil),       // 10: reweave.v1.PutMetersResponse
+	(*MixedKeys)(nil),               // 11: reweave.v1.MixedKeys
+	(*KeyConflict)(nil),             // 12: reweave.v1.KeyConflict
+	(*RemoveMetersRequest)(nil),     // 13: reweave.v1.RemoveMetersRequest
+	(*RemoveMetersResponse)(nil),    // 14: reweave.v1.RemoveMetersResponse
+	(*ListKeptRequest)(nil),         // 15: reweave.v1.ListKeptRequest
+	(*KeptPage)(nil),                // 16: reweave.v1.KeptPage
+	(*KeptAddress)(nil),             // 17: reweave.v1.KeptAddress
+	(*GetMeterRequest)(nil),         // 18: reweave.v1.GetMeterRequest
+	(*MeterInfo)(nil),               // 19: reweave.v1.MeterInfo
+	(*SessionInfo)(nil),             // 20: reweave.v1.SessionInfo
+	(*Arrears)(nil),                 // 21: reweave.v1.Arrears
+	(*Silence)(nil),                 // 22: reweave.v1.Silence
+	(*ExplainRequest)(nil),          // 23: reweave.v1.ExplainRequest
+	(*Explanation)(nil),             // 24: reweave.v1.Explanation
+	(*MeterHistoryRequest)(nil),     // 25: reweave.v1.MeterHistoryRequest
+	(*MeterHistory)(nil),            // 26: reweave.v1.MeterHistory
+	(*ListMetersRequest)(nil),       // 27: reweave.v1.ListMetersRequest
+	(*MeterPage)(nil),               // 28: reweave.v1.MeterPage
+	(*ListedSession)(nil),           // 29: reweave.v1.ListedSession
+	(*StatusRequest)(nil),           // 30: reweave.v1.StatusRequest
+	(*ClusterStatus)(nil),           // 31: reweave.v1.ClusterStatus
+	(*NodeStatus)(nil),              // 32: reweave.v1.NodeStatus
+	(*SlowNode)(nil),                // 33: reweave.v1.SlowNode
+	(*SecondPassStatus)(nil),        // 34: reweave.v1.SecondPassStatus
+	(*TroubledMeter)(nil),           // 35: reweave.v1.TroubledMeter
+	(*ReportsSince)(nil),            // 36: reweave.v1.ReportsSince
+	(*Credentials)(nil),             // 37: reweave.v1.Credentials
+	(*Holder)(nil),                  // 38: reweave.v1.Holder
+	(*ReplicaStatus)(nil),           // 39: reweave.v1.ReplicaStatus
+	(*Trend)(nil),                   // 40: reweave.v1.Trend
+	(*ShardTotals)(nil),             // 41: reweave.v1.ShardTotals
+	(*ConsumerLag)(nil),             // 42: reweave.v1.ConsumerLag
+	(*StationStatus)(nil),           // 43: reweave.v1.StationStatus
+	(*MeterTrouble)(nil),            // 44: reweave.v1.MeterTrouble
+	(*TopologyChange)(nil),          // 45: reweave.v1.TopologyChange
+	(*RecoveryStep)(nil),            // 46: reweave.v1.RecoveryStep
+	(*Split)(nil),                   // 47: reweave.v1.Split
+	(*Replacement)(nil),             // 48: reweave.v1.Replacement
+	(*VouchRequest)(nil),            // 49: reweave.v1.VouchRequest
+	(*VouchResponse)(nil),           // 50: reweave.v1.VouchResponse
+	(*DiscardSetAsideRequest)(nil),  // 51: reweave.v1.DiscardSetAsideRequest
+	(*DiscardSetAsideResponse)(nil), // 52: reweave.v1.DiscardSetAsideResponse
+	(*AcceptLossRequest)(nil),       // 53: reweave.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),      // 54: reweave.v1.AcceptLossResponse
+	nil,                             // 55: reweave.v1.Trend.StalledSEntry
+	(Profile)(0),                    // 56: reweave.v1.Profile
+	(*Reading)(nil),                 // 57: reweave.v1.Reading
+	(*Verdict)(nil),                 // 58: reweave.v1.Verdict
+	(*Forgotten)(nil),               // 59: reweave.v1.Forgotten
+	(*Topology)(nil),                // 60: reweave.v1.Topology
+	(*Forwarder)(nil),               // 61: reweave.v1.Forwarder
+	(Reason)(0),                     // 62: reweave.v1.Reason
+	(*PayloadLooks)(nil),            // 63: reweave.v1.PayloadLooks
+	(*Position)(nil),                // 64: reweave.v1.Position
+	(*Spool)(nil),                   // 65: reweave.v1.Spool
+	(*Resending)(nil),               // 66: reweave.v1.Resending
+	(*Node)(nil),                    // 67: reweave.v1.Node
+	(*Revocation)(nil),              // 68: reweave.v1.Revocation
+	(*Backups)(nil),                 // 69: reweave.v1.Backups
+	(*NamedCount)(nil),              // 70: reweave.v1.NamedCount
+	(*CorrectReadingsRequest)(nil),  // 71: reweave.v1.CorrectReadingsRequest
+	(*AccountsRequest)(nil),         // 72: reweave.v1.AccountsRequest
+	(*Corrections)(nil),             // 73: reweave.v1.Corrections
+	(*Accounts)(nil),                // 74: reweave.v1.Accounts
 }
 var file_admin_proto_depIdxs = []int32{
-	55, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
-	5,  // 1: reweave.v1.Meter.other_formats:type_name -> reweave.v1.UplinkFormat
-	18, // 2: reweave.v1.FoundMeters.meters:type_name -> reweave.v1.MeterInfo
-	1,  // 3: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
-	11, // 4: reweave.v1.PutMetersResponse.conflicts:type_name -> reweave.v1.KeyConflict
-	10, // 5: reweave.v1.PutMetersResponse.mixed_keys:type_name -> reweave.v1.MixedKeys
-	1,  // 6: reweave.v1.RemoveMetersRequest.sessions:type_name -> reweave.v1.Meter
-	16, // 7: reweave.v1.KeptPage.addresses:type_name -> reweave.v1.KeptAddress
-	19, // 8: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
-	55, // 9: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
-	0,  // 10: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
-	5,  // 11: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
-	55, // 12: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
-	21, // 13: reweave.v1.SessionInfo.silence:type_name -> reweave.v1.Silence
-	43, // 14: reweave.v1.SessionInfo.trouble:type_name -> reweave.v1.MeterTrouble
-	20, // 15: reweave.v1.SessionInfo.arrears:type_name -> reweave.v1.Arrears
-	18, // 16: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
-	56, // 17: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
-	57, // 18: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
-	56, // 19: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
-	18, // 20: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
-	56, // 21: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
-	57, // 22: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
-	56, // 23: reweave.v1.MeterHistory.later:type_name -> reweave.v1.Reading
-	58, // 24: reweave.v1.MeterHistory.forgotten:type_name -> reweave.v1.Forgotten
-	43, // 25: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
-	28, // 26: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
-	19, // 27: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
-	43, // 28: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
-	59, // 29: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
-	31, // 30: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
-	32, // 31: reweave.v1.NodeStatus.slow:type_name -> reweave.v1.SlowNode
-	38, // 32: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
-	42, // 33: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
-	43, // 34: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
-	56, // 35: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
-	36, // 36: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
-	35, // 37: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
-	34, // 38: reweave.v1.NodeStatus.troubled_meters:type_name -> reweave.v1.TroubledMeter
-	33, // 39: reweave.v1.NodeStatus.second_pass:type_name -> reweave.v1.SecondPassStatus
-	60, // 40: reweave.v1.NodeStatus.forwarders:type_name -> reweave.v1.Forwarder
-	61, // 41: reweave.v1.TroubledMeter.reason:type_name -> reweave.v1.Reason
-	37, // 42: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
-	40, // 43: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
-	41, // 44: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
-	39, // 45: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
-	62, // 46: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
-	54, // 47: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
-	11, // 48: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
-	63, // 49: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
-	64, // 50: reweave.v1.StationStatus.spool:type_name -> reweave.v1.Spool
-	65, // 51: reweave.v1.StationStatus.resending:type_name -> reweave.v1.Resending
-	55, // 52: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
-	66, // 53: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
-	47, // 54: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
-	67, // 55: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
-	46, // 56: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
-	45, // 57: reweave.v1.TopologyChange.recover:type_name -> reweave.v1.RecoveryStep
-	68, // 58: reweave.v1.TopologyChange.set_backups:type_name -> reweave.v1.Backups
-	68, // 59: reweave.v1.TopologyChange.backed_up:type_name -> reweave.v1.Backups
-	69, // 60: reweave.v1.RecoveryStep.imported:type_name -> reweave.v1.NamedCount
-	66, // 61: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
-	6,  // 62: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
-	8,  // 63: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
-	8,  // 64: reweave.v1.Admin.ConfigureMeters:input_type -> reweave.v1.PutMetersRequest
-	12, // 65: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
-	12, // 66: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
-	17, // 67: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
-	3,  // 68: reweave.v1.Admin.FindMeters:input_type -> reweave.v1.FindMetersRequest
-	22, // 69: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
-	24, // 70: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
-	70, // 71: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
-	26, // 72: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
-	14, // 73: reweave.v1.Admin.ListKept:input_type -> reweave.v1.ListKeptRequest
-	71, // 74: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
-	29, // 75: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
-	44, // 76: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
-	52, // 77: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
-	48, // 78: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
-	50, // 79: reweave.v1.Admin.DiscardSetAside:input_type -> reweave.v1.DiscardSetAsideRequest
-	7,  // 80: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
-	9,  // 81: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
-	2,  // 82: reweave.v1.Admin.ConfigureMeters:output_type -> reweave.v1.ConfigureMetersResponse
-	13, // 83: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
-	13, // 84: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
-	18, // 85: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
-	4,  // 86: reweave.v1.Admin.FindMeters:output_type -> reweave.v1.FoundMeters
-	23, // 87: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
-	25, // 88: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
-	72, // 89: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
-	27, // 90: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
-	15, // 91: reweave.v1.Admin.ListKept:output_type -> reweave.v1.KeptPage
-	73, // 92: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
-	30, // 93: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
-	59, // 94: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
-	53, // 95: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
-	49, // 96: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
-	51, // 97: reweave.v1.Admin.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
-	80, // [80:98] is the sub-list for method output_type
-	62, // [62:80] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	56, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
+	6,  // 1: reweave.v1.Meter.other_formats:type_name -> reweave.v1.UplinkFormat
+	2,  // 2: reweave.v1.Meter.app_s_key_since:type_name -> reweave.v1.KeyChange
+	19, // 3: reweave.v1.FoundMeters.meters:type_name -> reweave.v1.MeterInfo
+	1,  // 4: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
+	12, // 5: reweave.v1.PutMetersResponse.conflicts:type_name -> reweave.v1.KeyConflict
+	11, // 6: reweave.v1.PutMetersResponse.mixed_keys:type_name -> reweave.v1.MixedKeys
+	1,  // 7: reweave.v1.RemoveMetersRequest.sessions:type_name -> reweave.v1.Meter
+	17, // 8: reweave.v1.KeptPage.addresses:type_name -> reweave.v1.KeptAddress
+	20, // 9: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
+	56, // 10: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
+	0,  // 11: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
+	6,  // 12: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
+	56, // 13: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
+	22, // 14: reweave.v1.SessionInfo.silence:type_name -> reweave.v1.Silence
+	44, // 15: reweave.v1.SessionInfo.trouble:type_name -> reweave.v1.MeterTrouble
+	21, // 16: reweave.v1.SessionInfo.arrears:type_name -> reweave.v1.Arrears
+	19, // 17: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
+	57, // 18: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
+	58, // 19: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
+	57, // 20: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
+	19, // 21: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
+	57, // 22: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
+	58, // 23: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
+	57, // 24: reweave.v1.MeterHistory.later:type_name -> reweave.v1.Reading
+	59, // 25: reweave.v1.MeterHistory.forgotten:type_name -> reweave.v1.Forgotten
+	44, // 26: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
+	29, // 27: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
+	20, // 28: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
+	44, // 29: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
+	60, // 30: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
+	32, // 31: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
+	33, // 32: reweave.v1.NodeStatus.slow:type_name -> reweave.v1.SlowNode
+	39, // 33: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
+	43, // 34: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
+	44, // 35: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
+	57, // 36: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
+	37, // 37: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
+	36, // 38: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
+	35, // 39: reweave.v1.NodeStatus.troubled_meters:type_name -> reweave.v1.TroubledMeter
+	34, // 40: reweave.v1.NodeStatus.second_pass:type_name -> reweave.v1.SecondPassStatus
+	61, // 41: reweave.v1.NodeStatus.forwarders:type_name -> reweave.v1.Forwarder
+	62, // 42: reweave.v1.TroubledMeter.reason:type_name -> reweave.v1.Reason
+	38, // 43: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
+	41, // 44: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
+	42, // 45: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
+	40, // 46: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
+	63, // 47: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
+	55, // 48: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
+	12, // 49: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
+	64, // 50: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
+	65, // 51: reweave.v1.StationStatus.spool:type_name -> reweave.v1.Spool
+	66, // 52: reweave.v1.StationStatus.resending:type_name -> reweave.v1.Resending
+	56, // 53: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
+	67, // 54: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
+	48, // 55: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
+	68, // 56: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
+	47, // 57: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
+	46, // 58: reweave.v1.TopologyChange.recover:type_name -> reweave.v1.RecoveryStep
+	69, // 59: reweave.v1.TopologyChange.set_backups:type_name -> reweave.v1.Backups
+	69, // 60: reweave.v1.TopologyChange.backed_up:type_name -> reweave.v1.Backups
+	70, // 61: reweave.v1.RecoveryStep.imported:type_name -> reweave.v1.NamedCount
+	67, // 62: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
+	7,  // 63: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
+	9,  // 64: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
+	9,  // 65: reweave.v1.Admin.ConfigureMeters:input_type -> reweave.v1.PutMetersRequest
+	13, // 66: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
+	13, // 67: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
+	18, // 68: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
+	4,  // 69: reweave.v1.Admin.FindMeters:input_type -> reweave.v1.FindMetersRequest
+	23, // 70: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
+	25, // 71: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
+	71, // 72: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
+	27, // 73: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
+	15, // 74: reweave.v1.Admin.ListKept:input_type -> reweave.v1.ListKeptRequest
+	72, // 75: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
+	30, // 76: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
+	45, // 77: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
+	53, // 78: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
+	49, // 79: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
+	51, // 80: reweave.v1.Admin.DiscardSetAside:input_type -> reweave.v1.DiscardSetAsideRequest
+	8,  // 81: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
+	10, // 82: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
+	3,  // 83: reweave.v1.Admin.ConfigureMeters:output_type -> reweave.v1.ConfigureMetersResponse
+	14, // 84: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
+	14, // 85: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
+	19, // 86: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
+	5,  // 87: reweave.v1.Admin.FindMeters:output_type -> reweave.v1.FoundMeters
+	24, // 88: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
+	26, // 89: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
+	73, // 90: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
+	28, // 91: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
+	16, // 92: reweave.v1.Admin.ListKept:output_type -> reweave.v1.KeptPage
+	74, // 93: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
+	31, // 94: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
+	60, // 95: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
+	54, // 96: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
+	50, // 97: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
+	52, // 98: reweave.v1.Admin.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
+	81, // [81:99] is the sub-list for method output_type
+	63, // [63:81] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -5742,10 +5844,14 @@ func file_admin_proto_init() {
 	file_station_proto_init()
 	file_topology_proto_init()
 	file_admin_proto_msgTypes[0].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[19].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[30].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[38].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[43].OneofWrappers = []any{
+	file_admin_proto_msgTypes[1].OneofWrappers = []any{
+		(*KeyChange_UnixMs)(nil),
+		(*KeyChange_Fcnt)(nil),
+	}
+	file_admin_proto_msgTypes[20].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[31].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[39].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[44].OneofWrappers = []any{
 		(*TopologyChange_Add)(nil),
 		(*TopologyChange_Drain)(nil),
 		(*TopologyChange_Remove)(nil),
@@ -5764,7 +5870,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   54,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

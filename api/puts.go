@@ -17,4 +17,5 @@ func (r *PutMetersResponse) Add(more *PutMetersResponse) {
 	r.SupersededDevEuis = append(r.SupersededDevEuis, more.SupersededDevEuis...)
 	r.RemovedDevEuis = append(r.RemovedDevEuis, more.RemovedDevEuis...)
 	r.SharedFlagDevEuis = append(r.SharedFlagDevEuis, more.SharedFlagDevEuis...)
+	r.OldKeyDevEuis = append(r.OldKeyDevEuis, more.OldKeyDevEuis...)
 }

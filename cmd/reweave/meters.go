@@ -117,8 +117,8 @@ type handoverFlag struct {
 	Reopen   bool `help:"With --handover: an earlier handover's counters were too high, so open those in between."`
 }
 
-// check refuses what a node of the last release would ignore in silence.
-func (f handoverFlag) check(ctx context.Context, admin *client.Client) error {
+// checkReopen refuses what a node of the last release would ignore in silence.
+func (f handoverFlag) checkReopen(ctx context.Context, admin *client.Client) error {
 	if !f.Reopen {
 		return nil
 	}
@@ -139,6 +139,7 @@ type metersPutCmd struct {
 	DevAddr  string `arg:"" name:"dev-addr" help:"8 hexadecimal digits."`
 	NextFcnt uint32 `help:"The last counter used, plus 1."`
 	handoverFlag
+	oldKeyFlags
 	Pending bool `help:"The network server has yet to see this session used, so accept it beside the current one."`
 	appKeyFlag
 	externalIDFlag
@@ -165,7 +166,7 @@ func (c *metersPutCmd) put(ctx context.Context, mustExist bool) error {
 		return err
 	}
 	defaults := c.defaults()
-	defaults.NoAppSKey = c.NoAppSKey
+	defaults.NoAppSKey, defaults.AppSKeySince = c.NoAppSKey, c.since()
 	sessions, err := meterlist.Device{EUI: c.DevEUI, ExternalID: c.ExternalID, Current: meterlist.Session{Addr: c.DevAddr, NwkSKey: nwkSKey, AppSKey: appSKey}}.Sessions(defaults)
 	if err != nil {
 		return err
@@ -173,7 +174,7 @@ func (c *metersPutCmd) put(ctx context.Context, mustExist bool) error {
 	m := sessions[0]
 	m.NextFcnt, m.CounterUnknown, m.Pending, m.Handover, m.Reopen = c.NextFcnt, false, c.Pending, c.Handover, c.Reopen
 	return c.with(func(admin *client.Client) error {
-		if err := c.handoverFlag.check(ctx, admin); err != nil {
+		if err := cmp.Or(c.checkReopen(ctx, admin), c.checkOldKey(ctx, admin)); err != nil {
 			return err
 		}
 		if m.ExternalId != nil {
@@ -209,6 +210,7 @@ func (c *metersPutCmd) put(ctx context.Context, mustExist bool) error {
 		default:
 			c.say("%s has this session already", eui)
 		}
+		askAboutOldKeys(done.OldKeyDevEuis)
 		return c.conclude(countsOf(done))
 	})
 }

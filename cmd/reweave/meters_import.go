@@ -34,6 +34,7 @@ type metersImportCmd struct {
 	SkipBadRows bool     `help:"Import the good rows of a file that has bad ones."`
 	NewMeters   bool     `help:"Meters with no counter have sent nothing yet. Without this, their counters are searched for."`
 	handoverFlag
+	oldKeyFlags
 	appKeyFlag
 	idColumnFlag
 	ruleFlags
@@ -48,7 +49,7 @@ func (c *metersImportCmd) Run(ctx context.Context) error {
 		if _, err := admin.Topology(ctx); err != nil {
 			return err
 		}
-		if err := c.handoverFlag.check(ctx, admin); err != nil {
+		if err := cmp.Or(c.checkReopen(ctx, admin), c.checkOldKey(ctx, admin)); err != nil {
 			return err
 		}
 		return c.run(ctx, admin)
@@ -61,6 +62,7 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) (err er
 		return err
 	}
 	defaults.NewMeters, defaults.Handover, defaults.Reopen, defaults.IDColumn, defaults.NoAppSKey = c.NewMeters, c.Handover, c.Reopen, c.IDColumn, c.NoAppSKey
+	defaults.AppSKeySince = c.since()
 	list, second, err := checkList(ctx, admin, c.File, defaults)
 	if err != nil {
 		return fmt.Errorf("nothing was imported from %s: %w", c.File.Name(), err)
@@ -111,6 +113,7 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) (err er
 	}
 	nameTwins(done.Conflicts)
 	nameSharedFlags(done.SharedFlagDevEuis)
+	askAboutOldKeys(done.OldKeyDevEuis)
 	var refusal error
 	if client.StoredTheRest(err) {
 		refusal, err = err, nil

@@ -35,9 +35,9 @@ type syncFlags struct {
 	Applications []string `arg:"" name:"application" help:"Ids of the applications that hold the meters."`
 	ruleFlags
 	appKeyFlag
+	oldKeyFlags
 	Once        bool          `help:"Go round the devices once, and exit."`
 	ConfirmKeys []string      `placeholder:"APPLICATION/DEVICE" help:"Store only these devices, even if just one of their two keys has changed, and exit."`
-	OldKeyWrong bool          `help:"With --confirm-keys: the old AppSKey was a mistake, so the frames that have waited get the new one too."`
 	Rate        int           `default:"1000" help:"The most devices a second to ask about in a round."`
 	Every       time.Duration `default:"1h" help:"Time from the start of one round to the next."`
 	State       string        `type:"path" placeholder:"FILE" help:"Where to keep a round's place through a restart. Default: reweave-sync-ID.json, with an id for these arguments."`
@@ -55,14 +55,14 @@ func (f *syncFlags) prepare() (config metersync.Config, apiKey string, err error
 		return config, "", errors.New("put the server's API key, and nothing else, in REWEAVE_API_KEY")
 	case f.Rate < 1:
 		return config, "", errors.New("--rate must be above 0")
-	case f.OldKeyWrong && len(f.ConfirmKeys) == 0:
-		return config, "", errors.New("--old-key-wrong needs --confirm-keys")
+	case f.since() != nil && len(f.ConfirmKeys) == 0:
+		return config, "", errors.New("--old-key-wrong, --old-key-until and --old-key-below need --confirm-keys")
 	case f.Every <= 0:
 		return config, "", errors.New("--every must be above 0")
 	}
-	config = metersync.Config{Applications: f.Applications, Rate: f.Rate, Every: f.Every, OldKeyWrong: f.OldKeyWrong, Log: slog.Default()}
+	config = metersync.Config{Applications: f.Applications, Rate: f.Rate, Every: f.Every, Log: slog.Default()}
 	config.Defaults, err = f.ruled()
-	config.Defaults.NoAppSKey = f.NoAppSKey
+	config.Defaults.NoAppSKey, config.Defaults.AppSKeySince = f.NoAppSKey, f.since()
 	if err == nil && len(f.ConfirmKeys) == 0 { // which makes no round, and may run beside a sync that does
 		config.Bookmark, err = metersync.OpenBookmark(cmp.Or(f.State, f.defaultState()))
 	}
@@ -99,6 +99,9 @@ func (f *syncFlags) run(ctx context.Context, config metersync.Config) error {
 		return err
 	}
 	defer admin.Close()
+	if err := f.checkOldKey(ctx, admin); err != nil {
+		return err
+	}
 	config.Registry = admin
 	config.BeginRound = func(ctx context.Context) (func(int) error, error) {
 		return provision.BeginImport(ctx, admin, "sync of "+strings.Join(f.Applications, ", ")+" at "+f.URL)

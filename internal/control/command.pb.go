@@ -1803,8 +1803,10 @@ type Put struct {
 	// Likewise: the trace of the session that it replaces, from which its first readings are predicted.
 	Traces [][]byte `protobuf:"bytes,90,rep,name=traces,proto3" json:"traces,omitempty"`
 	// From the sixth level on, likewise: another of its sessions has had a reading since its erasure.
-	Resumed       []bool `protobuf:"varint,91,rep,packed,name=resumed,proto3" json:"resumed,omitempty"`
-	As            Put_As `protobuf:"varint,100,opt,name=as,proto3,enum=reweave.control.v1.Put_As" json:"as,omitempty"`
+	Resumed []bool `protobuf:"varint,91,rep,packed,name=resumed,proto3" json:"resumed,omitempty"`
+	As      Put_As `protobuf:"varint,100,opt,name=as,proto3,enum=reweave.control.v1.Put_As" json:"as,omitempty"`
+	// From the sixth level on: the cluster awaits its meters after a restore or a loss, so nothing says when an AppSKey changed.
+	Recovering    bool `protobuf:"varint,101,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1935,6 +1937,13 @@ func (x *Put) GetAs() Put_As {
 		return x.As
 	}
 	return Put_AS_USUAL
+}
+
+func (x *Put) GetRecovering() bool {
+	if x != nil {
+		return x.Recovering
+	}
+	return false
 }
 
 // Configure changes some settings of live sessions, whose keys the caller does not have.
@@ -2935,6 +2944,9 @@ type FormerKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AppSKey       []byte                 `protobuf:"bytes,1,opt,name=app_s_key,json=appSKey,proto3" json:"app_s_key,omitempty"`
 	UntilUnixMs   int64                  `protobuf:"varint,2,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"`
+	Doubted       bool                   `protobuf:"varint,3,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	BelowFcnt     uint32                 `protobuf:"varint,4,opt,name=below_fcnt,json=belowFcnt,proto3" json:"below_fcnt,omitempty"`
+	LaterFromFcnt uint32                 `protobuf:"varint,5,opt,name=later_from_fcnt,json=laterFromFcnt,proto3" json:"later_from_fcnt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2979,6 +2991,27 @@ func (x *FormerKey) GetAppSKey() []byte {
 func (x *FormerKey) GetUntilUnixMs() int64 {
 	if x != nil {
 		return x.UntilUnixMs
+	}
+	return 0
+}
+
+func (x *FormerKey) GetDoubted() bool {
+	if x != nil {
+		return x.Doubted
+	}
+	return false
+}
+
+func (x *FormerKey) GetBelowFcnt() uint32 {
+	if x != nil {
+		return x.BelowFcnt
+	}
+	return 0
+}
+
+func (x *FormerKey) GetLaterFromFcnt() uint32 {
+	if x != nil {
+		return x.LaterFromFcnt
 	}
 	return 0
 }
@@ -3506,6 +3539,8 @@ type Result struct {
 	Beside []*SessionRef `protobuf:"bytes,32,rep,name=beside,proto3" json:"beside,omitempty"`
 	// put: the live sessions that it gave another AppSKey.
 	AppKeyChanges []*AppKeyChange `protobuf:"bytes,70,rep,name=app_key_changes,json=appKeyChanges,proto3" json:"app_key_changes,omitempty"`
+	// put: as in PutMetersResponse.
+	OldKeyDevEuis []uint64 `protobuf:"fixed64,74,rep,packed,name=old_key_dev_euis,json=oldKeyDevEuis,proto3" json:"old_key_dev_euis,omitempty"`
 	// describe_former: one for each session.
 	Former []*Former `protobuf:"bytes,160,rep,name=former,proto3" json:"former,omitempty"`
 	// read_ids: the meters that have an id, and the bearers of the hashes.
@@ -3743,6 +3778,13 @@ func (x *Result) GetBeside() []*SessionRef {
 func (x *Result) GetAppKeyChanges() []*AppKeyChange {
 	if x != nil {
 		return x.AppKeyChanges
+	}
+	return nil
+}
+
+func (x *Result) GetOldKeyDevEuis() []uint64 {
+	if x != nil {
+		return x.OldKeyDevEuis
 	}
 	return nil
 }
@@ -4010,7 +4052,7 @@ const file_command_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\rR\x04from\"_\n" +
 	"\x06Regain\x122\n" +
 	"\x04refs\x18\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x04refs\x12!\n" +
-	"\fcomplete_for\x18\x02 \x01(\x04R\vcompleteFor\"\xa6\x04\n" +
+	"\fcomplete_for\x18\x02 \x01(\x04R\vcompleteFor\"\xc6\x04\n" +
 	"\x03Put\x12)\n" +
 	"\x06meters\x18\x01 \x03(\v2\x11.reweave.v1.MeterR\x06meters\x12#\n" +
 	"\rkeep_settings\x18\x02 \x03(\bR\fkeepSettings\x12\x1b\n" +
@@ -4026,7 +4068,10 @@ const file_command_proto_rawDesc = "" +
 	"\btroubles\x18P \x03(\v2\x18.reweave.v1.MeterTroubleR\btroubles\x12\x16\n" +
 	"\x06traces\x18Z \x03(\fR\x06traces\x12\x18\n" +
 	"\aresumed\x18[ \x03(\bR\aresumed\x12*\n" +
-	"\x02as\x18d \x01(\x0e2\x1a.reweave.control.v1.Put.AsR\x02as\"1\n" +
+	"\x02as\x18d \x01(\x0e2\x1a.reweave.control.v1.Put.AsR\x02as\x12\x1e\n" +
+	"\n" +
+	"recovering\x18e \x01(\bR\n" +
+	"recovering\"1\n" +
 	"\x02As\x12\f\n" +
 	"\bAS_USUAL\x10\x00\x12\r\n" +
 	"\tAS_UNSEEN\x10\x01\x12\x0e\n" +
@@ -4114,10 +4159,14 @@ const file_command_proto_rawDesc = "" +
 	"\vformer_keys\x18\a \x03(\v2\x1d.reweave.control.v1.FormerKeyR\n" +
 	"formerKeysB\b\n" +
 	"\x06lapsedB\b\n" +
-	"\x06_doubt\"K\n" +
+	"\x06_doubt\"\xac\x01\n" +
 	"\tFormerKey\x12\x1a\n" +
 	"\tapp_s_key\x18\x01 \x01(\fR\aappSKey\x12\"\n" +
-	"\runtil_unix_ms\x18\x02 \x01(\x03R\vuntilUnixMs\"\xb1\x01\n" +
+	"\runtil_unix_ms\x18\x02 \x01(\x03R\vuntilUnixMs\x12\x18\n" +
+	"\adoubted\x18\x03 \x01(\bR\adoubted\x12\x1d\n" +
+	"\n" +
+	"below_fcnt\x18\x04 \x01(\rR\tbelowFcnt\x12&\n" +
+	"\x0flater_from_fcnt\x18\x05 \x01(\rR\rlaterFromFcnt\"\xb1\x01\n" +
 	"\x06Former\x120\n" +
 	"\x03ref\x18\x01 \x01(\v2\x1e.reweave.control.v1.SessionRefR\x03ref\x12\x12\n" +
 	"\x04cold\x18\x02 \x01(\bR\x04cold\x12\x16\n" +
@@ -4154,7 +4203,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05began\x18\x05 \x01(\x04R\x05began\"D\n" +
 	"\x06Settle\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
-	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\xc7\n" +
+	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\xf0\n" +
 	"\n" +
 	"\x06Result\x125\n" +
 	"\x05heard\x18\xb6\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x05heard\x12\x12\n" +
@@ -4185,7 +4234,8 @@ const file_command_proto_rawDesc = "" +
 	"\tconflicts\x18\x1e \x03(\v2\x17.reweave.v1.KeyConflictR\tconflicts\x12:\n" +
 	"\boutdated\x18\x1f \x03(\v2\x1e.reweave.control.v1.SessionRefR\boutdated\x126\n" +
 	"\x06beside\x18  \x03(\v2\x1e.reweave.control.v1.SessionRefR\x06beside\x12H\n" +
-	"\x0fapp_key_changes\x18F \x03(\v2 .reweave.control.v1.AppKeyChangeR\rappKeyChanges\x123\n" +
+	"\x0fapp_key_changes\x18F \x03(\v2 .reweave.control.v1.AppKeyChangeR\rappKeyChanges\x12'\n" +
+	"\x10old_key_dev_euis\x18J \x03(\x06R\roldKeyDevEuis\x123\n" +
 	"\x06former\x18\xa0\x01 \x03(\v2\x1a.reweave.control.v1.FormerR\x06former\x12B\n" +
 	"\fexternal_ids\x18\xc8\x01 \x03(\v2\x1e.reweave.control.v1.ExternalIDR\vexternalIds\x12\x14\n" +
 	"\x05epoch\x18G \x01(\rR\x05epoch\x12$\n" +

@@ -2090,6 +2090,18 @@ func (m *Put) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Recovering {
+		i--
+		if m.Recovering {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.As != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.As))
 		i--
@@ -3226,6 +3238,26 @@ func (m *FormerKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LaterFromFcnt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LaterFromFcnt))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.BelowFcnt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BelowFcnt))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.Doubted {
+		i--
+		if m.Doubted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.UntilUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntilUnixMs))
 		i--
@@ -3846,6 +3878,17 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x82
+	}
+	if len(m.OldKeyDevEuis) > 0 {
+		for iNdEx := len(m.OldKeyDevEuis) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OldKeyDevEuis[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OldKeyDevEuis)*8))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd2
 	}
 	if len(m.ErasedKeys) > 0 {
 		for iNdEx := len(m.ErasedKeys) - 1; iNdEx >= 0; iNdEx-- {
@@ -5251,6 +5294,9 @@ func (m *Put) SizeVT() (n int) {
 	if m.As != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.As))
 	}
+	if m.Recovering {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5622,6 +5668,15 @@ func (m *FormerKey) SizeVT() (n int) {
 	if m.UntilUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntilUnixMs))
 	}
+	if m.Doubted {
+		n += 2
+	}
+	if m.BelowFcnt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BelowFcnt))
+	}
+	if m.LaterFromFcnt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LaterFromFcnt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5881,6 +5936,9 @@ func (m *Result) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.OldKeyDevEuis) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.OldKeyDevEuis)*8)) + len(m.OldKeyDevEuis)*8
 	}
 	if len(m.Children) > 0 {
 		l = 0
@@ -10544,6 +10602,26 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recovering", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Recovering = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12880,6 +12958,64 @@ func (m *FormerKey) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Doubted = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BelowFcnt", wireType)
+			}
+			m.BelowFcnt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BelowFcnt |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaterFromFcnt", wireType)
+			}
+			m.LaterFromFcnt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LaterFromFcnt |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14497,6 +14633,58 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 74:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.OldKeyDevEuis = append(m.OldKeyDevEuis, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.OldKeyDevEuis) == 0 {
+					m.OldKeyDevEuis = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.OldKeyDevEuis = append(m.OldKeyDevEuis, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldKeyDevEuis", wireType)
+			}
 		case 80:
 			if wireType == 0 {
 				var v uint32

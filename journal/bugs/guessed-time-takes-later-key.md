@@ -7,11 +7,10 @@ All 16 `plain` frames and frames of version 1 came as garbage, labelled `clean`.
 
 **The promise.** Promise 1, and docs/sync.md: "The frames from before the last round that saw the old AppSKey are then decrypted with the old one". None of the promises depends on the time of day at a station.
 
-**Cause.** `FormerKeys.At` in internal/core/shard/sessions/formerkeys.go compares a report's time whether or not it is `TimeUncertain`. `Lapse.Covers`, beside it, trusts no guess. By the same code, a guess that is too early gives the old key to a later frame.
+**Cause.** A former key was chosen by a report's time, whether or not that was a guess. By the same code, a guess that was too early gave the old key to a later frame.
 
-**Right.** Such a frame goes by its counter, as an erasure has it do, or is kept as `key_in_doubt`.
+**Fix.** Such a frame goes by its counter, if readings with times show on which side of the change that lies. Otherwise it is kept as `key_in_doubt`, until the operator gives the counter. See [the design](../which-app-key.md).
 
-**Script.** `experiments/finds/testdata/core3/guessed-time-takes-later-key`.
+**Tried before.** A guess selected no old key. That mended only the guesses that are too early.
 
-**Tried.** A guess no longer selects an old key, since one that is too early could do so for the rest of the session. So only frames from before the change can be wrong. To hold those back, a former key needs the first counter that is known to have the new one, which is not built.
-`TestATimeThatIsAGuessSelectsNoFormerAppSKey` shows the part that is mended.
+**Tests.** `TestAFrameWhoseTimeIsAGuessGoesByItsCounterOrWaits`, and the script of this name.

@@ -150,6 +150,24 @@ func TestRekeyingUnderLoadLosesAndRepeatsNothing(t *testing.T) {
 	}
 }
 
+func TestAnImportSaysUntilWhenTheOldAppSKeyWasUsed(t *testing.T) {
+	s := newSite(t)
+	station, old := s.station(s.credential("station:"+gateway), client.StationOptions{}), newMeter(1, 0)
+	changed := old
+	changed.AppSKey[0]++
+	s.run("meters add " + old.arguments() + " --profile strong --fport 2 --confirmed")
+	s.refused("meters rekey "+changed.arguments()+" --old-key-until 2999-01-01T00:00:00Z", "in the future")
+	s.refused("meters rekey "+changed.arguments()+" --old-key-below 1 --old-key-wrong", "together")
+	s.run("meters rekey "+changed.arguments()+" --old-key-below 1", "changed the AppSKey")
+	s.transmit(station, 0, old)
+	s.transmit(station, 1, changed)
+	for _, got := range s.delivered(2) {
+		if got.Payload != hex.EncodeToString(old.payload(got.FCnt)) {
+			t.Errorf("got %+v", got)
+		}
+	}
+}
+
 func TestAHandoverIsReopenedOnlyOnRequest(t *testing.T) {
 	s := newSite(t)
 	station, m := s.station(s.credential("station:"+gateway), client.StationOptions{}), newMeter(1, 0)

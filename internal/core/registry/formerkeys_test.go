@@ -4,26 +4,62 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard"
-	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 )
 
-// confirmed is a put of a pair in which only one key is new.
-func (d *depot) confirmed(m *api.Meter) { d.settled(m, true) }
+func sinceTime(at time.Duration) *api.KeyChange {
+	return &api.KeyChange{At: &api.KeyChange_UnixMs{UnixMs: at.Milliseconds()}}
+}
 
-func (d *depot) settled(m *api.Meter, replaced bool) {
+func sinceCounter(fcnt uint32) *api.KeyChange {
+	return &api.KeyChange{At: &api.KeyChange_Fcnt{Fcnt: fcnt}}
+}
+
+// confirmed is a round that finds only the AppSKey changed, and the operator's confirmation.
+func (d *depot) confirmed(m *api.Meter, since *api.KeyChange) {
 	d.t.Helper()
 	if r := d.enabled(m); len(r.MixedKeys) != 1 {
 		d.t.Fatalf("the change of one key gave %v", r)
 	}
-	m.KeysChangeTogether, m.AppSKeyReplaced = false, replaced
-	d.enabled(m)
+	d.told(m, since)
+}
+
+// told is a confirmation alone.
+func (d *depot) told(m *api.Meter, since *api.KeyChange) *api.PutMetersResponse {
+	d.t.Helper()
+	m.KeysChangeTogether, m.AppSKeySince = false, since
+	return d.enabled(m)
+}
+
+func (d *depot) imported(m *api.Meter, since *api.KeyChange) {
+	d.t.Helper()
+	m.KeysChangeTogether, m.AppSKeySince = false, since
+	d.call(func(g Registry) error { _, err := put(d.t, g, proto.CloneOf(m)); return err })
+}
+
+// showsKey reports whether a meter's frames do.
+func showsKey(m *api.Meter) bool { return m.FrameVersion > 1 && m.Profile != api.Profile_PROFILE_PLAIN }
+
+// expectWaiting is expect, if some more frames must have come just if they show their key, and the status must name their meter otherwise.
+func (d *depot) expectWaiting(when string, m *api.Meter, waiting []uint32, want ...[]uint32) {
+	d.t.Helper()
+	if showsKey(m) {
+		want, waiting = append(want, waiting), nil
+	}
+	d.expect(when, want...)
+	if named := d.leaders[d.g.shardOf(m.DevAddr)].Troubled(); len(named) != min(len(waiting), 1) {
+		d.t.Fatalf("%s: the frames %v wait, and the status names %v", when, waiting, named)
+	}
 }
 
 // restart loads every shard from its image. No frame may be waiting.
@@ -66,11 +102,12 @@ func TestWhatADisabledDeviceSentKeepsItsAppSKey(t *testing.T) {
 		sendBacklog() // which thaws it
 		old := d.send(withAppKey(1))
 		d.disabled(withAppKey(1))
+		at := d.now
 		d.disabled(withAppKey(2))
 		changed := d.send(withAppKey(2))
 		d.disabled(withAppKey(2))
 		d.expect("while it is disabled", backlog)
-		d.confirmed(withAppKey(2))
+		d.confirmed(withAppKey(2), sinceTime(at))
 		d.expect("once the change is confirmed", backlog, old, changed, d.send(withAppKey(2)))
 	})
 }
@@ -86,7 +123,7 @@ func TestFormerAppSKeysOutlastRestartsAndGoCold(t *testing.T) {
 			all, sends = append(all, counters), append(sends, send)
 			d.disabled(withAppKey(key))
 			d.restart()
-			d.confirmed(withAppKey(key + 1))
+			d.confirmed(withAppKey(key+1), sinceTime(d.now))
 			d.restart()
 		}
 		sends[0]()
@@ -105,7 +142,7 @@ func TestARemovalErasesFormerAppSKeys(t *testing.T) {
 	old := lean(1, 1, 0xA7)
 	d.enabled(old)
 	d.disabled(old)
-	d.confirmed(lean(1, 1, 2))
+	d.confirmed(lean(1, 1, 2), sinceTime(d.now))
 	stored := func() bool {
 		var written bytes.Buffer
 		image := d.states[d.g.shardOf(1)].Capture()
@@ -125,17 +162,136 @@ func TestAMistypedAppSKeyIsCorrectedWhileItsDeviceIsDisabled(t *testing.T) {
 		d.disabled(withAppKey(1))
 		sent := d.send(withAppKey(2))
 		d.disabled(withAppKey(1))
-		d.settled(withAppKey(2), false)
+		d.confirmed(withAppKey(2), sinceCounter(0))
 		d.expect("once the key is put right", sent)
 	})
 }
 
-func TestATimeThatIsAGuessSelectsNoFormerAppSKey(t *testing.T) {
-	formers := sessions.FormerKeys{1: {{UntilMs: 2000}}}
-	heard := record.Report(record.AppendReport(nil, &api.Report{Frame: make([]byte, 20)}, 1, 1000))
-	_, exact := formers.At(1, heard)
-	heard.DoubtTime()
-	if _, guessed := formers.At(1, heard); !exact || guessed {
-		t.Errorf("an exact time selects it: %t, and a guess: %t", exact, guessed)
+// The cluster sees the same in each story, whether the meter got its new key before some frames, among them or after them.
+func TestFramesFromBeforeAnAppSKeyChangedWaitUntilTheOperatorSaysWhen(t *testing.T) {
+	for name, story := range map[string]struct {
+		disabled bool
+		bring    func(*depot, *api.Meter, *api.KeyChange)
+	}{
+		"a disabled device is confirmed":               {true, (*depot).confirmed},
+		"a disabled device is imported":                {true, (*depot).imported},
+		"an enabled device is confirmed":               {false, (*depot).confirmed},
+		"an enabled device is confirmed with no round": {false, func(d *depot, m *api.Meter, since *api.KeyChange) { d.told(m, since) }},
+		"a suspended device is imported":               {false, func(d *depot, m *api.Meter, since *api.KeyChange) { d.enabled(m); d.imported(m, since) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			variant := 0
+			withEachFrame(t, func(d *depot, withAppKey func(byte) *api.Meter) {
+				variant++
+				round := func() { d.enabled(withAppKey(1)) }
+				if round(); story.disabled {
+					round = func() { d.disabled(withAppKey(1)) }
+				}
+				var earlier []uint32
+				var sends []func()
+				var since *api.KeyChange
+				for part, key := 0, byte(1); part <= 2; part++ {
+					if round(); part == variant%3 {
+						key, since = 2, []*api.KeyChange{sinceTime(d.now), sinceCounter(d.next)}[variant%2]
+					}
+					if part < 2 {
+						counters, send := d.hearLater(withAppKey(key))
+						earlier, sends = append(earlier, counters...), append(sends, send)
+					}
+				}
+				story.bring(d, withAppKey(2), nil)
+				d.restart()
+				for _, send := range sends {
+					send()
+				}
+				later := d.send(withAppKey(2))
+				d.expectWaiting("with no word", withAppKey(2), earlier, later)
+				d.imported(withAppKey(2), since)
+				d.expectWaiting("once it is said", withAppKey(2), nil, earlier, later)
+			})
+		})
 	}
+}
+
+func TestAConfirmationSaysThatFramesWaitAndTheyOutlastTheirThreeDays(t *testing.T) {
+	d := newDepot(t, levels.Newest, 0)
+	d.enabled(lean(1, 1, 1))
+	copied := d.send(lean(1, 1, 1))
+	d.disabled(lean(1, 1, 1))
+	sent := d.send(lean(1, 1, 2))
+	d.enabled(lean(1, 1, 2))
+	suspended := d.send(lean(1, 1, 2))
+	if r := d.told(lean(1, 1, 2), nil); !slices.Equal(r.OldKeyDevEuis, []uint64{1}) {
+		t.Errorf("the confirmation gave %v", r)
+	}
+	for range 5 * 6 {
+		d.now += 4 * time.Hour
+		d.settle()
+	}
+	d.expectWaiting("after five days", lean(1, 1, 2), sent, copied, suspended)
+	if r := d.told(lean(1, 1, 2), sinceCounter(0)); len(r.OldKeyDevEuis) > 0 {
+		t.Errorf("the answer gave %v", r)
+	}
+	d.expectWaiting("once the old key is called wrong", lean(1, 1, 2), nil, copied, sent, suspended)
+}
+
+func TestNoFrameWaitsForAnAppSKeyThatIsNotInDoubt(t *testing.T) {
+	for name, story := range map[string]func(*depot){
+		"a change that is undone": func(d *depot) {
+			_, send := d.hearLater(lean(1, 1, 1))
+			d.enabled(lean(1, 1, 2))
+			d.enabled(lean(1, 1, 1))
+			send()
+		},
+		"a change that the other key follows": func(d *depot) {
+			_, send := d.hearLater(lean(1, 1, 1))
+			d.enabled(lean(1, 1, 2))
+			d.enabled(lean(1, 2, 2))
+			send()
+		},
+		"a list that is put right": func(d *depot) {
+			_, send := d.hearLater(lean(1, 1, 2))
+			d.imported(lean(1, 1, 2), nil)
+			send()
+		},
+		"a copy of a delivered frame": func(d *depot) {
+			_, send := d.hearLater(lean(1, 1, 1))
+			send()
+			d.confirmed(lean(1, 1, 2), nil)
+			send()
+		},
+	} {
+		d := newDepot(t, levels.Newest, 0)
+		d.enabled(lean(1, 1, 1))
+		story(d)
+		d.expectWaiting(name, lean(1, 1, 1), nil, []uint32{0, 1, 2})
+	}
+}
+
+func TestAFrameWhoseTimeIsAGuessGoesByItsCounterOrWaits(t *testing.T) {
+	withEachFrame(t, func(d *depot, withAppKey func(byte) *api.Meter) {
+		guessed := func(key byte, off time.Duration) ([]uint32, func()) {
+			defer func() { d.guessOff = 0 }()
+			d.guessOff = off
+			return d.hearLater(withAppKey(key))
+		}
+		d.enabled(withAppKey(1))
+		first, sendFirst := guessed(1, time.Hour)
+		old, sendOld := d.hearLater(withAppKey(1))
+		lastOld, sendLastOld := guessed(1, time.Hour)
+		at, from := d.now, d.next
+		firstNew, sendFirstNew := guessed(2, -2*time.Minute)
+		later, sendLater := d.hearLater(withAppKey(2))
+		last, sendLast := guessed(2, -4*time.Minute)
+		d.confirmed(withAppKey(2), sinceTime(at))
+		for _, send := range []func(){sendFirst, sendLastOld, sendFirstNew, sendLast} {
+			send()
+		}
+		d.expectWaiting("with guesses alone", withAppKey(2), slices.Concat(first, lastOld, firstNew, last))
+		sendOld()
+		sendLater()
+		d.expectWaiting("beside frames with times", withAppKey(2), slices.Concat(lastOld, firstNew), first, old, later, last)
+		d.told(withAppKey(2), sinceCounter(from))
+		d.expectWaiting("once the counter is given", withAppKey(2), nil, first, old, lastOld, firstNew, later, last)
+	})
 }

@@ -59,6 +59,9 @@ func invalid(m *api.Meter, err error) error {
 // checkLevel refuses the settings that the cluster's level of formats cannot store.
 func (g Registry) checkLevel(ctx context.Context, meters []*api.Meter) error {
 	const reason = "meter %s: %s needs the upgrade to be final: run 'reweave cluster finalize' first"
+	if at := slices.IndexFunc(meters, func(m *api.Meter) bool { return m.AppSKeySince.GetUnixMs() != 0 || m.AppSKeySince.GetFcnt() != 0 }); at >= 0 {
+		return g.requireLevel(ctx, uint32(levels.FormerAppSKeys), reason, frame.EUI64(meters[at].DevEui), "app_s_key_since")
+	}
 	for _, m := range meters {
 		if m.Profile == api.Profile_PROFILE_FULL {
 			return g.requireLevel(ctx, levels.Third, reason, frame.EUI64(m.DevEui), "the profile full")
@@ -296,6 +299,6 @@ func (e enrolment) count(s storing) *api.PutMetersResponse {
 	return &api.PutMetersResponse{
 		Added: counts[control.Standing_STANDING_ADDED], Rekeyed: counts[control.Standing_STANDING_REKEYED],
 		Known: counts[control.Standing_STANDING_KNOWN], Superseded: uint32(len(superseded)), SupersededDevEuis: superseded,
-		Pending: counts[control.Standing_STANDING_PENDING], Conflicts: s.conflicts, AppKeysChanged: uint32(len(s.appKeys)),
+		Pending: counts[control.Standing_STANDING_PENDING], Conflicts: s.conflicts, AppKeysChanged: uint32(len(s.appKeys)), OldKeyDevEuis: s.oldKeys,
 	}
 }

@@ -14,7 +14,6 @@ import (
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/repeats"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // restore makes the cluster one that was restored, and that has a consumer with no store. A table has these counters of m, under its AppSKey.
@@ -73,9 +72,9 @@ func TestAFrameThatIsSentAgainHasTheAppSKeyOfItsTime(t *testing.T) {
 			third, sendThird := d.hearLater(withAppKey(3))
 			d.restoreWith(slices.Concat(deliveries(withAppKey(1), first...), deliveries(withAppKey(2), second...), deliveries(withAppKey(3), third...)))
 			if given {
-				d.confirmed(withAppKey(2))
+				d.confirmed(withAppKey(2), nil)
 			}
-			d.confirmed(withAppKey(3))
+			d.confirmed(withAppKey(3), nil)
 			d.restart()
 			sendFirst()
 			sendSecond()
@@ -88,7 +87,7 @@ func TestAFrameThatIsSentAgainHasTheAppSKeyOfItsTime(t *testing.T) {
 				d.expectBeside(second, "without it", first, third, fresh)
 			default:
 				d.expect("while their tags do not match", first, third, fresh)
-				d.confirmed(m)
+				d.confirmed(m, nil)
 				d.expect("once it has been given", first, second, third, fresh)
 			}
 		})
@@ -112,7 +111,7 @@ func TestTheBackupsAppSKeyServesItsReadingsThoughNoStoreHasSeenTheNext(t *testin
 		d.enabled(withAppKey(7))
 		old, sendOld := d.hearLater(withAppKey(7))
 		d.restore(withAppKey(7), old...)
-		d.confirmed(withAppKey(2))
+		d.imported(withAppKey(2), nil)
 		sendOld()
 		d.expect("after the import", old, d.send(withAppKey(2)))
 		d.now += repeats.OpenFor
@@ -138,7 +137,7 @@ func TestARestoreOfTheFifthLevelThatIsMadeFinalDecryptsWithTheImportedKey(t *tes
 		if restoredAgain {
 			d.restoreWith(nil)
 		}
-		d.confirmed(lean(1, 1, 2))
+		d.confirmed(lean(1, 1, 2), nil)
 		d.restart()
 		sendChanged()
 		d.expect("after the import", changed)
@@ -146,14 +145,19 @@ func TestARestoreOfTheFifthLevelThatIsMadeFinalDecryptsWithTheImportedKey(t *tes
 }
 
 func TestAFrameThatNoStoreHasKeepsTheAppSKeyOfItsTime(t *testing.T) {
-	knownbug.Expect(t, "unstored-frame-takes-later-key", func() error {
-		d := newDepot(t, levels.Newest, 0)
-		d.enabled(lean(1, 1, 1))
-		old, sendOld := d.hearLater(lean(1, 1, 1))
+	withEachFrame(t, func(d *depot, withAppKey func(byte) *api.Meter) {
+		d.enabled(withAppKey(1))
+		old, sendOld := d.hearLater(withAppKey(1))
+		at := d.now
+		changed, sendChanged := d.hearLater(withAppKey(2))
 		d.restoreWith(nil)
-		d.confirmed(lean(1, 1, 2))
+		d.g.Recovery = 1
+		d.imported(withAppKey(2), nil)
 		sendOld()
-		return d.shortOf(len(old))
+		sendChanged()
+		d.expectWaiting("after the import", withAppKey(2), slices.Concat(old, changed))
+		d.imported(withAppKey(2), sinceTime(at))
+		d.expectWaiting("once the time is given", withAppKey(2), nil, old, changed)
 	})
 }
 

@@ -20,6 +20,7 @@ type storing struct {
 	contested  map[name]bool // see formers
 	conflicts  []*api.KeyConflict
 	appKeys    []*control.AppKeyChange
+	oldKeys    []uint64 // the meters whose earlier frames wait for a word on their AppSKey
 	unlist     []*control.SessionRef
 	crowdedOut []*control.SessionRef // those whose addresses are full
 	// expectedUntil is for the references of the sessions that these replace.
@@ -261,7 +262,7 @@ func mends(m *api.Meter, row *api.SessionInfo) bool {
 		return !m.KeysChangeTogether
 	}
 	lowers := row.LastDay == 0 && m.NextFcnt > 0 && !m.InUse && row.NextFcnt-min(row.NextFcnt, m.NextFcnt) > record.WindowBits
-	return row.Suspended || lowers || changeFrom(row, m) != nil
+	return row.Suspended || m.AppSKeySince != nil || lowers || changeFrom(row, m) != nil
 }
 
 // fromZero returns a known meter's new session as it began. Put before the session itself, it leaves open the counters
@@ -277,6 +278,7 @@ func (s *storing) note(result *control.Result) {
 	s.conflicts = append(s.conflicts, slices.CompactFunc(slices.Clone(result.GetConflicts()), twice)...)
 	s.unlist = slices.Concat(s.unlist, result.GetRefs(), result.GetOutdated())
 	s.appKeys = append(s.appKeys, result.GetAppKeyChanges()...)
+	s.oldKeys = append(s.oldKeys, result.GetOldKeyDevEuis()...)
 	twins := map[name]bool{}
 	for _, c := range result.GetConflicts() {
 		twins[name{eui: c.DevEui, addr: c.DevAddr}] = true

@@ -29,6 +29,8 @@ type depot struct {
 	// failAfter is how many commands the first try of each call gets.
 	failAfter int
 	next      uint32
+	// guessOff, unless it is 0, makes the reports' times guesses, which are so far off.
+	guessOff time.Duration
 	// right and garbled are the counters that have had readings, by whether they have their own payloads.
 	right, garbled []uint32
 	// encrypted are those that have had theirs as ciphertext.
@@ -133,7 +135,10 @@ func (d *depot) hearLater(m *api.Meter) (counters []uint32, send func()) {
 		if s.Profile == frame.Plain {
 			report.Crc = api.RadioCRC_RADIO_CRC_GOOD
 		}
-		reports, counters = append(reports, record.AppendReport(nil, report, 1, d.now.Milliseconds())), append(counters, d.next)
+		reports, counters = append(reports, record.AppendReport(nil, report, 1, (d.now+d.guessOff).Milliseconds())), append(counters, d.next)
+		if d.guessOff != 0 {
+			record.Report(reports[len(reports)-1]).DoubtTime()
+		}
 		d.next++
 	}
 	d.settle()

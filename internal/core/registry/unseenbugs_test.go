@@ -25,18 +25,6 @@ func TestANewDeviceThatIsDisabledBeforeItIsSeenDeliversWhatItSent(t *testing.T) 
 	})
 }
 
-func TestAnEnabledDevicesBacklogKeepsItsAppSKey(t *testing.T) {
-	knownbug.Expect(t, "backlog-takes-later-key", func() error {
-		d := newDepot(t, levels.Newest, 0)
-		d.enabled(lean(1, 1, 1))
-		heard, send := d.hearLater(lean(1, 1, 1))
-		d.enabled(lean(1, 1, 1))
-		d.confirmed(lean(1, 1, 2))
-		send()
-		return d.shortOf(len(heard))
-	})
-}
-
 func TestAChangeOfKeysThatNoRoundSeesWholeGivesNoGarbage(t *testing.T) {
 	for name, story := range map[string]func(*depot){
 		"it is first met halfway": func(d *depot) {

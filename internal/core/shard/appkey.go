@@ -2,12 +2,15 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/garble"
 	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/counters"
+	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/table"
@@ -24,11 +27,7 @@ func (d *delivery) keysFor(o *offer, m record.Session) frame.Session {
 		return keys
 	}
 	if !sessions.ProvesAppSKey(o.layout, &keys) {
-		if witnessed, is := d.sessions.WitnessedKey(o.Session, o.Frame.FCnt); is {
-			keys.AppSKey = witnessed
-		} else if former, has := formers.At(o.Session, o.reports); has {
-			keys.AppSKey = former
-		}
+		keys.AppSKey = *cmp.Or(d.sessions.KeyOf(o.Session, o.Frame.FCnt, o.reports), &keys.AppSKey)
 		return keys
 	}
 	for _, former := range formers[o.Session] {
@@ -45,30 +44,73 @@ func (d *delivery) provesOtherAppSKey(o *offer, m record.Session) bool {
 	return keys.Version > 1 && !o.layout.Verify(o.data, &keys, o.Frame.FCnt)
 }
 
-// keysBefore returns the cold form of a session that is being put, if it has former keys or may get one.
-func (c chill) keysBefore(r table.Row, m *api.Meter) *control.ColdKeys {
-	switch {
-	case !c.level.Has(levels.FormerAppSKeys):
-	case !c.sessions.At(r).Live() && c.cold.MayHave(frame.DevAddr(m.DevAddr)):
-		return c.cold.KeysOf(refTo(c.sessions.At(r)))
-	case c.sessions.At(r).Live() && (c.dormant.Has(r) || len(c.sessions.FormerKeys()[r]) > 0 || c.losesBackedUpKey(r, m)):
-		return sessions.ChillOf(c.sessions).Keys(r)
-	}
-	return nil
+// lacksKey reports whether an offer would give a reading, if its AppSKey were known.
+func (d *delivery) lacksKey(o *offer) bool {
+	return d.sessions.LacksKey(o.Session, o.Usual, o.Frame.FCnt, o.layout, o.reports) && d.counters.State(o.Session, o.Frame.FCnt) <= counters.OpenToKept
 }
 
-// oldKeyUntil returns the UntilMs of the AppSKey that a put may replace, or 0 if that key is to be forgotten. A network
-// server's answers are the same whether a meter has got a new key or a wrong one has been put right, so only the put can say.
-func (c chill) oldKeyUntil(r table.Row, put *api.Meter) int64 {
-	switch seenMs := c.dormant.SeenMs(r); {
-	case seenMs != 0 && put.AppSKeyReplaced:
-		return seenMs
-	case seenMs != 0:
-		return sessions.Mistaken
-	case c.losesBackedUpKey(r, put):
-		return sessions.BackedUp
+// learnKeys takes a reading, which may show the key of kept frames whose times are guesses.
+func (d *delivery) learnKeys(o *offer, m record.Session) {
+	if sessions.SuccessionOf(d.sessions).Learn(o.Session, o.Frame.FCnt, o.reports) {
+		d.kept.TryAgain(kept.Due(m.Addr()) | kept.Changed)
 	}
-	return 0
+}
+
+// doubtMs is the time that a session notes if the running command brings another AppSKey.
+func doubtMs(l *lifecycle) int64 {
+	if !l.level.Has(levels.FormerAppSKeys) {
+		return 0
+	}
+	return l.nowMs
+}
+
+// keyChange is what a put must know of a session before it starts that, to give it its former keys.
+type keyChange struct {
+	*lifecycle
+	row table.Row
+	put *api.Meter
+	// before is nil if the session has no former keys, and gets none.
+	before *control.ColdKeys
+	// knownMs is when the cluster first heard of another AppSKey. It is 0 for a list that puts a wrong one right, as any is taken to do unless it follows a restore.
+	knownMs  int64
+	backedUp bool
+}
+
+func keyChangeBy(l *lifecycle, r table.Row, put *putMeter) keyChange {
+	c, m := keyChange{lifecycle: l, row: r, put: put.Meter}, l.sessions.At(r)
+	if !l.level.Has(levels.FormerAppSKeys) {
+		return c
+	}
+	c.knownMs, c.backedUp = cmp.Or(l.dormant.SuspendedMs(r), l.sessions.SuspendedMs(r)), l.losesBackedUpKey(r, put.Meter)
+	if since := put.AppSKeySince; l.dormant.Has(r) || put.InUse || put.recovering && since == nil || since.GetUnixMs() > 0 || since.GetFcnt() > 0 {
+		c.knownMs = cmp.Or(c.knownMs, l.nowMs)
+	}
+	switch {
+	case !m.Live() && l.cold.MayHave(frame.DevAddr(put.DevAddr)):
+		c.before = l.cold.KeysOf(refTo(m))
+	case m.Live() && (len(l.sessions.FormerKeys()[r]) > 0 || c.backedUp || c.knownMs != 0 && !bytes.Equal(new(m.AppSKey())[:], put.AppSKey)):
+		c.before = sessions.ChillOf(l.sessions).Keys(r)
+	}
+	return c
+}
+
+// finish must follow the session's start. It reports whether the put has left the key of earlier frames in doubt.
+func (c keyChange) finish() (doubts bool) {
+	if c.before == nil {
+		return false
+	}
+	var old frame.Key
+	copy(old[:], c.before.Meter.AppSKey)
+	formers, changed := sessions.SuccessionOf(c.sessions), old != c.sessions.At(c.row).AppSKey()
+	if formers.Carry(c.row, c.before); changed && c.backedUp {
+		formers.Add(c.row, sessions.FormerKey{AppSKey: old, UntilMs: sessions.BackedUp})
+	}
+	doubts = changed && c.knownMs != 0 && formers.Doubt(c.row, old, c.knownMs)
+	if formers.Decide(c.row, c.put.AppSKeySince, c.nowMs) {
+		c.sessionChanged(c.row)
+		return false
+	}
+	return doubts
 }
 
 // losesBackedUpKey reports whether a put replaces an AppSKey that stations' remembered reports may still need.

@@ -115,6 +115,7 @@ func (d *delivery) deliver(o *offer) (record.Finding, counters.Receipt) {
 	if f.Reason = reason; receipt.First() {
 		d.arrived.Add(o.layout, o.data)
 		d.appendReading(o, m, &keys)
+		d.learnKeys(o, m)
 	} else if !o.Rebuilt && (reason == api.Reason_REASON_UNSPECIFIED || reason == api.Reason_REASON_COUNTER_USED && d.level.Has(levels.Ledgers)) {
 		d.heardClean(f.Session, fcnt, o.reports) // a kept frame gets no further verdict
 	}
@@ -144,7 +145,7 @@ func (d *delivery) whyUnusable(o *offer) api.Reason {
 		return api.Reason_REASON_UNKNOWN_METER
 	case m.Is(record.KeyConflict) && d.level > levels.First:
 		return api.Reason_REASON_SHARED_KEYS
-	case m.Suspended(), m.Rekeyed() && d.provesOtherAppSKey(o, m):
+	case m.Suspended(), m.Rekeyed() && d.provesOtherAppSKey(o, m), d.lacksKey(o):
 		return api.Reason_REASON_KEY_IN_DOUBT
 	case !m.Is(record.Superseded) && !d.repeats.Awaits():
 		return api.Reason_REASON_UNSPECIFIED

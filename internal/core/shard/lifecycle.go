@@ -55,7 +55,8 @@ func (l *lifecycle) suspend(refs []*control.SessionRef) *control.Result {
 		switch r, ok := l.sessions.LookUp(ref); {
 		case ok && l.level.Has(levels.DoubtedKeys):
 			l.sessions.Doubts().Suspend(r, ref.AppSKeyFingerprint)
-			l.dormant.Suspend(r, ref.AppSKeyFingerprint)
+			sessions.SuccessionOf(l.sessions).NoteSuspension(r, doubtMs(l))
+			l.dormant.Suspend(r, ref.AppSKeyFingerprint, doubtMs(l))
 		case ok:
 			legacy{l.parts}.suspend(r)
 		}
@@ -75,9 +76,7 @@ func (l *lifecycle) end(refs *control.SessionRefs) *control.Result {
 			e.endFor(r, sessions.KeepEnded)
 		case refs.KeepSettings:
 			e.disableAsOf(r, refs.AtUnixMs, ref.ExpectedUntilUnixMs)
-			if l.dormant.Compare(l.sessions, r, ref.AppSKeyFingerprint); l.level.Has(levels.FormerAppSKeys) {
-				l.dormant.NoteSeen(l.sessions, r, ref.AppSKeyFingerprint, l.nowMs)
-			}
+			l.dormant.Compare(l.sessions, r, ref.AppSKeyFingerprint, doubtMs(l))
 		case refs.AtUnixMs != 0 && l.level.Has(levels.ColdSessions):
 			e.removeAsOf(r, refs.AtUnixMs)
 		default:

@@ -156,7 +156,7 @@ func (l *lifecycle) putOne(p *putMeter, room sessions.Correction, result *contro
 			counters.NoteHandover(l.counters, r)
 		}
 	}
-	before, untilMs := chill{l}.keysBefore(r, m), chill{l}.oldKeyUntil(r, m)
+	change := keyChangeBy(l, r, p)
 	if p.live {
 		result.AppKeyChanges = l.appendAppKeyChange(result.AppKeyChanges, r, m)
 	} else {
@@ -180,8 +180,8 @@ func (l *lifecycle) putOne(p *putMeter, room sessions.Correction, result *contro
 	if l.start(r, m, kind, keep.Header, proved); !p.live {
 		noteStart(l, l.sessions.At(r), next, p.resumed)
 	}
-	if before != nil {
-		sessions.ChillOf(l.sessions).CarryFormerKeys(r, before, untilMs)
+	if change.finish() {
+		result.OldKeyDevEuis = append(result.OldKeyDevEuis, m.DevEui)
 	}
 	switch passed := l.sessions.At(r).Next() - next; {
 	case p.mended:

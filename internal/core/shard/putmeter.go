@@ -20,6 +20,8 @@ type putMeter struct {
 	resumed  bool         // and one of those has had a reading since its erasure
 	mended   bool         // it has been replaced, and stays so
 	silence  *api.Silence // which it inherits, or nil
+	// recovering says that the cluster has lost some of its history, and is still shut.
+	recovering bool
 	// arrears may be nil, though it awaits some.
 	arrears       *api.Arrears
 	awaitsArrears bool
@@ -34,7 +36,7 @@ func besideMeter[T any](values []T, i int) (value T) {
 }
 
 func meterOf(l *lifecycle, put *control.Put, i int, archived *sessions.Tombstones) putMeter {
-	p := putMeter{Meter: put.Meters[i], past: l.pastOf(put.Meters[i], archived), as: put.As, replaces: besideMeter(put.Replaces, i), resumed: besideMeter(put.Resumed, i)}
+	p := putMeter{Meter: put.Meters[i], past: l.pastOf(put.Meters[i], archived), as: put.As, recovering: put.Recovering, replaces: besideMeter(put.Replaces, i), resumed: besideMeter(put.Resumed, i)}
 	if p.live {
 		p.keep = sessions.Keeps{
 			Header: besideMeter(put.KeepSettings, i), Type: besideMeter(put.KeepType, i), Length: besideMeter(put.KeepLength, i), Interval: !besideMeter(put.SetInterval, i),

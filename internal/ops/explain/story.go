@@ -76,7 +76,8 @@ var reasons = map[api.Reason]string{
 	api.Reason_REASON_COUNTER_USED:    "The counter was delivered, too long before this report to tell whether it is a copy of that reading or a new one.",
 	api.Reason_REASON_SHARED_KEYS:     "Another meter is registered with the same address and network key. Remove the one whose EUI is wrong.",
 	api.Reason_REASON_KEY_IN_DOUBT: "It is not known that the meter is registered with the keys that it uses, so the frame is kept. Import it with the right ones. " +
-		"If only its AppSKey has changed at the network server, change its network key there too, or confirm the change with the flag --confirm-keys of sync.",
+		"If only its AppSKey has changed at the network server, change its network key there too, or confirm the change with the flag --confirm-keys of sync. " +
+		"A frame from before a confirmed change needs --old-key-wrong or --old-key-until too, or --old-key-below if its time is a guess.",
 	api.Reason_REASON_COUNTER_RESET: "The meter began counting again under the same keys. It must rejoin, or be given new keys.",
 	api.Reason_REASON_WRONG_LENGTH: "The frame was intact, but its reading is not of a length that the meter is registered with. " +
 		"Import it with its reading_bytes, or other_formats.",

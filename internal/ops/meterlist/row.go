@@ -30,6 +30,8 @@ type Defaults struct {
 	NewMeters bool
 	// Handover and Reopen are as in api.Meter.
 	Handover, Reopen bool
+	// AppSKeySince is too, for current sessions.
+	AppSKeySince *api.KeyChange
 	// NoAppSKey takes an AppSKey that is missing, wrapped or a placeholder for one that the operator does not hold.
 	NoAppSKey bool
 	// IDColumn names the one with the external ids, in place of external_id.
@@ -132,7 +134,7 @@ func (h *header) parseCurrent(row []string, d *Defaults, m *api.Meter) (err erro
 	if err := cmp.Or(h.parseSession(row, d, devAddr, key, appSKey, m), h.oneNetworkKey(row, key, m.NwkSKey)); err != nil {
 		return err
 	}
-	m.NextFcnt, m.CounterUnknown, m.Handover, m.Reopen = 0, false, d.Handover, d.Reopen
+	m.NextFcnt, m.CounterUnknown, m.Handover, m.Reopen, m.AppSKeySince = 0, false, d.Handover, d.Reopen, d.AppSKeySince
 	switch last, next := h.cell(row, lastFCnt), h.cell(row, nextFCnt); {
 	case last != "" && next != "":
 		return errors.New("it gives both the last counter and the next: keep one")

@@ -116,7 +116,6 @@ func (s *Syncer) askAbout(ctx context.Context, l *lookup, device Device) answer 
 	}
 	for _, m := range a.sessions {
 		a.eui, m.KeysChangeTogether, m.InUse, m.UnlessRemoved = m.DevEui, l.by != byOperator, true, !l.returning
-		m.AppSKeyReplaced = l.by == byOperator && !s.OldKeyWrong
 	}
 	return a
 }

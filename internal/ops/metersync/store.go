@@ -41,6 +41,10 @@ func (s *Syncer) store(ctx context.Context, e *errand, answers []answer) error {
 		return err
 	}
 	noteRefusals(answers, response)
+	for _, eui := range response.OldKeyDevEuis {
+		s.Log.Warn("any frames from before the change of its AppSKey wait: run sync with --confirm-keys and either --old-key-wrong, "+
+			"if the meter never used the old one, or --old-key-until and the time at which it got the new one", "dev_eui", frame.EUI64(eui))
+	}
 	for _, a := range answers {
 		s.name(a)
 		e.found.sessions += len(a.sessions)
@@ -96,7 +100,7 @@ func noteRefusals(answers []answer, response *api.PutMetersResponse) {
 		} else if key, has := changed[a.eui]; has {
 			answers[i].outcome, answers[i].err = mixedKeys, fmt.Errorf(
 				"only its %s has changed, so its frames wait for the other key; if that change is all that was meant, run sync with --confirm-keys %s%s", key, a.device,
-				map[string]string{"AppSKey": " (and --old-key-wrong, if the meter never used the old one)"}[key])
+				map[string]string{"AppSKey": " and either --old-key-wrong or --old-key-until TIME"}[key])
 		} else if replaced[a.eui] && len(a.sessions) > 0 {
 			answers[i].outcome, answers[i].err = superseded, errSuperseded
 		}

@@ -43,8 +43,6 @@ type Config struct {
 	Expired func() bool
 	// BeginRound, if set, is called before each round, and its result afterwards, with the number of sessions that were put.
 	BeginRound func(context.Context) (done func(sessions int) error, _ error)
-	// OldKeyWrong tells ConfirmKeys that the meters never used the AppSKeys which the cluster has.
-	OldKeyWrong bool
 }
 
 const (

@@ -200,7 +200,7 @@ func (c *checks) firstWay(u *unknown) (header record.Usual, ok bool) {
 
 // verify delivers an intact frame, keeps it, or refuses it. It never just drops it.
 func (c *checks) verify(now time.Duration, u *unknown) api.RefusalReason {
-	if header, ok := c.firstWay(u); ok && u.likeliest.Usable() && !c.hasLapsed(u) {
+	if header, ok := c.firstWay(u); ok && u.likeliest.Usable() && !c.mayWait(u) {
 		c.keys = append(c.keys[:0], u.likeliest.Keys(header))
 		if result := c.Budget.FirstCheck(now, u.layout, u.report.Frame(), u.counter, verify.Meter{Session: &c.keys[0], Next: u.next}); result.OK {
 			c.log.Clean(entry.Proof{Session: u.row, FCnt: result.FCnt, Usual: header}, u.report)
@@ -210,7 +210,7 @@ func (c *checks) verify(now time.Duration, u *unknown) api.RefusalReason {
 	}
 	switch result := c.tryIntact(now, u.report, u.layout, u.addr); {
 	case result.OK:
-		if reason := c.whyTooLate(c.proof(result), u.report); reason != api.Reason_REASON_UNSPECIFIED {
+		if reason := c.whyWait(c.proof(result), u.layout, u.report); reason != api.Reason_REASON_UNSPECIFIED {
 			return c.unverified(now, u.report, reason, entry.FollowsNothing, 0)
 		}
 		c.log.Clean(c.proof(result), u.report)
@@ -337,7 +337,7 @@ func (c *checks) recover(now time.Duration, request *control.Candidates, candida
 	if len(expected) > frame.MaxReadingLen || request.ExpectedSession != m.ID() {
 		expected = nil
 	}
-	if c.whyTooLate(proof, sources) != api.Reason_REASON_UNSPECIFIED {
+	if c.whyWait(proof, layout, sources) != api.Reason_REASON_UNSPECIFIED {
 		c.keeper.keepCandidate(now, candidate, request)
 	}
 	if request.Again { // the entry does not tell otherwise that no meter waits for this reading

@@ -2,18 +2,24 @@ package leader
 
 import (
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 )
 
-func (c *checks) hasLapsed(u *unknown) bool {
-	return u.likeliest.Is(record.Superseded) && c.shard.Sessions.Lapses()[u.row].Cause != 0
+// mayWait reports whether whyWait may have a reason for a frame of the likeliest session.
+func (c *checks) mayWait(u *unknown) bool {
+	return u.likeliest.Is(record.Superseded) && c.shard.Sessions.Lapses()[u.row].Cause != 0 || len(c.shard.Sessions.FormerKeys()[u.row]) > 0
 }
 
-// whyTooLate returns the reason for a verified frame that was heard after its session had lapsed, and has the status name its meter.
-func (c *checks) whyTooLate(p entry.Proof, reports []byte) api.Reason {
+// whyWait returns the reason for a verified frame that was heard after its session had lapsed, or whose AppSKey is not known. It has the status name its meter.
+func (c *checks) whyWait(p entry.Proof, layout *frame.Layout, reports []byte) api.Reason {
 	reason := c.shard.Sessions.WhyNot(p.Session, p.FCnt, reports, sessions.NotKept)
+	if reason == api.Reason_REASON_UNSPECIFIED && c.shard.Sessions.LacksKey(p.Session, p.Usual, p.FCnt, layout, reports) && c.shard.Counters.State(p.Session, p.FCnt) <= counters.OpenToKept {
+		reason = api.Reason_REASON_KEY_IN_DOUBT
+	}
 	if m := c.shard.Sessions.At(p.Session); reason == api.Reason_REASON_KEY_IN_DOUBT {
 		c.troubled.note(m.Addr().NwkAddr(), &record.Finding{Reason: reason, EUI: m.EUI(), FCnt: p.FCnt}, lastOf(reports).UnixMs())
 	}

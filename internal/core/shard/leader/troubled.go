@@ -8,6 +8,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/verify"
 )
 
@@ -43,13 +44,16 @@ type standing struct {
 type progress struct {
 	next     uint32
 	replaced bool
+	// oldKey is the zero value unless some of its frames may wait for a word on that. Later readings then show nothing.
+	oldKey sessions.FormerKey
 }
 
 func (v View) standingOf(addr frame.NwkAddr, eui uint64, since time.Duration) standing {
 	s := standing{map[uint64]progress{}, v.ErasedSince(eui, since)}
 	for r := range v.Sessions.FindNwkAddr(addr) {
 		if m := v.Sessions.At(r); m.EUI() == eui && m.Live() {
-			s.sessions[m.ID()] = progress{m.Next(), m.Is(record.Superseded)}
+			oldKey, _ := v.Sessions.UndecidedKey(r)
+			s.sessions[m.ID()] = progress{m.Next(), m.Is(record.Superseded), oldKey}
 		}
 	}
 	return s
@@ -89,7 +93,7 @@ func (t *troubled) isOver(eui uint64, m *trouble) bool {
 	}
 	// Its frames wait for their key even if another session begins, and replaces theirs.
 	for id, before := range m.standing.sessions {
-		if since, live := now.sessions[id]; !live || since.next != before.next {
+		if since, live := now.sessions[id]; !live || since.oldKey != before.oldKey || since.next != before.next && before.oldKey.UntilMs == 0 {
 			return true
 		}
 	}

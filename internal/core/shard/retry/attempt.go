@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/kept"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/verify"
 )
 
@@ -148,6 +149,11 @@ func (k *rounds) offer(f keptFrame, p entry.Proof) bool {
 	}
 	if len(f.sources) > 0 {
 		f.sources = k.leader.Sources(p, k.layoutOf(f.report), f.report.Frame(), f.sources)
+	}
+	if all := k.shard.Sessions; all.LacksKey(p.Session, p.Usual, p.FCnt, k.layoutOf(f.report), f.reports()) && k.shard.Counters.State(p.Session, p.FCnt) <= counters.OpenToKept {
+		k.leader.Troubled(f.addr, &record.Finding{Reason: api.Reason_REASON_KEY_IN_DOUBT, EUI: all.At(p.Session).EUI(), FCnt: p.FCnt}, f.report.UnixMs())
+		k.savings.noteProven(nameOf(f.report))
+		return false
 	}
 	if k.layoutOf(f.report).HasOnlyMIC() && f.report.Receipt() != 0 {
 		f.report = f.report.WithReceipt(0)

@@ -7,6 +7,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
@@ -23,11 +24,11 @@ type Dormant struct {
 //
 //	| session's row, plus 1 (4) | NwkSKey (16) | AppSKey (16) | doubt (4) | suspended (1) | counter unknown (1) |
 //
-// From the sixth level on, the place of the NwkSKey begins with | when its network server last had its AppSKey, in Unix ms, or 0 (8) |.
+// From the sixth level on, the place of the NwkSKey begins with | when it was suspended, in Unix ms, or 0 (8) |.
 type sleeper []byte
 
 const (
-	sleeperSeenAt      = 4
+	sleeperSinceAt     = 4
 	sleeperAppSKeyAt   = 4 + len(frame.Key{})
 	sleeperDoubtAt     = sleeperAppSKeyAt + len(frame.Key{})
 	sleeperSuspendedAt = sleeperDoubtAt + 4
@@ -37,8 +38,13 @@ const (
 
 func (s sleeper) doubt() doubt    { return doubt(le.Uint32(s[sleeperDoubtAt:])) }
 func (s sleeper) suspended() bool { return s[sleeperSuspendedAt] != 0 }
+func (s sleeper) sinceMs() int64  { return int64(le.Uint64(s[sleeperSinceAt:])) }
 
-func (s sleeper) suspend(d doubt) {
+// suspend takes the time from the sixth level on, and 0 before.
+func (s sleeper) suspend(d doubt, unixMs int64) {
+	if unixMs != 0 && s.sinceMs() == 0 {
+		le.PutUint64(s[sleeperSinceAt:], uint64(unixMs))
+	}
 	if s.suspended() && s.doubt() != d {
 		d = unexplainable
 	}
@@ -73,7 +79,7 @@ func (d *Dormant) Add(s *Store, r table.Row) {
 		copy(fresh[4:], m[record.NwkSKeyAt:record.ProfileAt])
 	}
 	if m.Suspended() {
-		fresh.suspend(s.doubts[r])
+		fresh.suspend(s.doubts[r], s.SuspendedMs(r))
 	}
 	if m.Is(record.CounterUnknown) {
 		fresh[sleeperUnknownAt] = 1
@@ -88,16 +94,16 @@ func (d *Dormant) Drop(r table.Row) {
 	}
 }
 
-// Suspend is Doubts.Suspend for a session that may be dormant.
-func (d *Dormant) Suspend(r table.Row, other []byte) {
+// Suspend is Doubts.Suspend for a session that may be dormant. The time is 0 below the sixth level.
+func (d *Dormant) Suspend(r table.Row, other []byte, unixMs int64) {
 	if at, has := d.find(r); has {
-		sleeper(d.rows.Edit(at)).suspend(doubtOf(other))
+		sleeper(d.rows.Edit(at)).suspend(doubtOf(other), unixMs)
 	}
 }
 
 // Compare takes the fingerprint, if any, of the AppSKey that the network server has for a session
 // that may be dormant. Another key suspends it and its own settles that, as for a live one.
-func (d *Dormant) Compare(store *Store, r table.Row, atServer []byte) {
+func (d *Dormant) Compare(store *Store, r table.Row, atServer []byte, unixMs int64) {
 	at, has := d.find(r)
 	if !has || len(atServer) == 0 {
 		return
@@ -108,26 +114,21 @@ func (d *Dormant) Compare(store *Store, r table.Row, atServer []byte) {
 		own = new(new(frame.Key(s[sleeperAppSKeyAt:])).Fingerprint())[:]
 	}
 	if !slices.Equal(own, atServer) {
-		d.Suspend(r, atServer)
+		d.Suspend(r, atServer, unixMs)
 	} else if s.suspended() {
-		clear(d.rows.Edit(at)[sleeperDoubtAt:sleeperUnknownAt])
+		if clear(d.rows.Edit(at)[sleeperDoubtAt:sleeperUnknownAt]); d.keyless {
+			le.PutUint64(d.rows.Edit(at)[sleeperSinceAt:], 0)
+		}
 	}
 	if store.lapses.IsThawed(r) {
 		d.LendDoubt(store, r)
 	}
 }
 
-// NoteSeen takes what Compare does, and its time. The keys must be cold.
-func (d *Dormant) NoteSeen(store *Store, r table.Row, atServer []byte, unixMs int64) {
-	if at, has := d.find(r); has && len(atServer) > 0 && slices.Equal(FingerprintOf(store.At(r)), atServer) {
-		le.PutUint64(d.rows.Edit(at)[sleeperSeenAt:], uint64(unixMs))
-	}
-}
-
-// SeenMs returns when the network server last had the AppSKey of a session that may be dormant, or 0 if that is not known.
-func (d *Dormant) SeenMs(r table.Row) int64 {
-	if at, has := d.find(r); has && d.keyless {
-		return int64(le.Uint64(d.rows.At(at)[sleeperSeenAt:]))
+// SuspendedMs returns when a session that may be dormant was suspended, or 0. The keys must be cold.
+func (d *Dormant) SuspendedMs(r table.Row) int64 {
+	if at, has := d.find(r); has {
+		return sleeper(d.rows.At(at)).sinceMs()
 	}
 	return 0
 }
@@ -141,7 +142,9 @@ func (d *Dormant) LendDoubt(s *Store, r table.Row) {
 func (s sleeper) lendDoubt(to *Store, r table.Row) {
 	if to.Doubts().settle(r); s.suspended() {
 		to.edit(r).SetSuspended(true)
-		to.doubts[r] = s.doubt()
+		if to.doubts[r] = s.doubt(); to.Level.Has(levels.FormerAppSKeys) {
+			SuccessionOf(to).NoteSuspension(r, s.sinceMs())
+		}
 	}
 }
 

@@ -58,16 +58,18 @@ func (s Doubts) Explain(r table.Row, successors []byte) (resumed bool) {
 func (s Doubts) settle(r table.Row) {
 	s.edit(r).SetSuspended(false)
 	delete(s.doubts, r)
+	SuccessionOf(s.Store).forgetSuspension(r)
 }
 
-// AwaitsDecision reports whether a session's frames wait for the operator, because it is suspended or has a twin. That is not
+// AwaitsDecision reports whether a session's frames wait for the operator, because it is suspended, or has a twin or an undecided key. That is not
 // so for twins that have both been replaced. Both may have been on the air, and then their frames must expire before one is removed.
 func AwaitsDecision(all *View, r table.Row) bool {
 	m := all.At(r)
 	if m.Is(record.KeyConflict) {
 		return !m.Is(record.Superseded)
 	}
-	return m.Suspended() && !all.Lapses().IsThawed(r)
+	_, undecided := all.UndecidedKey(r)
+	return (m.Suspended() || undecided) && !all.Lapses().IsThawed(r)
 }
 
 // A removal ends a suspension and settles nothing, and a key may also change while its meter is removed. So from

@@ -173,7 +173,7 @@ func (ch Chill) Resume(r table.Row, keys *control.ColdKeys) {
 		ch.s.edit(r).SetSuspended(true)
 		ch.s.doubts[r] = doubt(*keys.Doubt)
 	}
-	ch.CarryFormerKeys(r, keys, 0)
+	SuccessionOf(ch.s).Carry(r, keys)
 	NoteVersion(ch.s, r, uint8(keys.Meter.FrameVersion))
 	if keys.Sends > api.Profile_PROFILE_PLAIN {
 		ch.s.NoteProfile(r, frame.Profile(keys.Sends-api.Profile_PROFILE_PLAIN))

@@ -3,4 +3,4 @@
 # CONTROL=1 leaves the trigger out.
 here=$(cd "$(dirname "$0")" && pwd)
 command -v python3 >/dev/null && command -v go >/dev/null || { echo "COULD NOT RUN: needs python3 and go"; exit 2; }
-CONFIRM_ONLY=1 PYTHONDONTWRITEBYTECODE=1 PYTHONPATH="$here/../meters-lib" exec python3 "$here/../mistyped-key-outlives-correction/test.py" "$@"
+ANSWER_BY_IMPORT=1 PYTHONDONTWRITEBYTECODE=1 PYTHONPATH="$here/../meters-lib" exec python3 "$here/../mistyped-key-outlives-correction/test.py" "$@"

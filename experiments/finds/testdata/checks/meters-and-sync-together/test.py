@@ -82,6 +82,8 @@ def test(rig):
         for m in leak + (rejoin if final else []):
             m.join()
         changed = rekey + both if final else []
+        time.sleep(1)
+        changed_at = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
         for m in changed:
             m.app = key(m.app)
         send(changed + rejoin)
@@ -92,7 +94,7 @@ def test(rig):
         server.disabled = set()
         round_()
         if changed:
-            retry(*server.sync, *["--confirm-keys=%s/%s" % (server.APP, m.eui) for m in changed])
+            retry(*server.sync, "--old-key-until", changed_at, *["--confirm-keys=%s/%s" % (server.APP, m.eui) for m in changed])
         time.sleep(6 if erase else 0)
         rig.load_list()
         send(meters)

@@ -50,6 +50,8 @@ type session struct {
 	told, removed                         bool
 	high, wrongPort, wrongKey, keyChanged bool // since the last right list
 	everChanged, keyUnseen                bool
+	changedAt                             time.Time
+	changedFrom                           uint32
 }
 
 func (s *session) sound() bool {
@@ -115,7 +117,11 @@ func (m *meter) join() {
 
 func (m *meter) entry(s *session) *api.Meter {
 	e := &api.Meter{DevEui: m.eui, DevAddr: uint32(s.Addr), NwkSKey: slices.Clone(s.NwkSKey[:]), AppSKey: slices.Clone(s.AppSKey[:]), Profile: api.Profile_PROFILE_LEAN, Fport: 1, NextFcnt: s.next, FrameVersion: uint32(s.Version)}
-	e.AppSKeyReplaced = s.keyChanged // or the cluster takes the earlier key for a mistake
+	if s.keyChanged {
+		e.AppSKeySince = &api.KeyChange{At: &api.KeyChange_UnixMs{UnixMs: s.changedAt.UnixMilli()}}
+	} else if s.wrongKey {
+		e.AppSKeySince = &api.KeyChange{At: &api.KeyChange_Fcnt{}}
+	}
 	if m.kind == '2' {
 		e.Profile = api.Profile_PROFILE_PLAIN
 	} else if m.kind > '2' {
@@ -239,7 +245,7 @@ func (m *meter) step(r *round, letter byte) bool {
 		}
 		if s.keyUnseen = letter == 'A'; letter == 'A' {
 			random(s.AppSKey[:])
-			s.keyChanged, s.everChanged = true, true
+			s.keyChanged, s.everChanged, s.changedAt, s.changedFrom = true, true, time.Now(), s.next
 		}
 	case 'R', 'E':
 		if m.state == 0 {
@@ -422,6 +428,13 @@ func main() {
 			}
 		})
 	}
+	play(func(m *meter, r *round) { // the operator's word on the frames whose times are guesses
+		if s := m.current(); s.everChanged && strings.Contains(m.life, "U") && !ends(m) {
+			e := m.entry(s)
+			e.AppSKeySince = &api.KeyChange{At: &api.KeyChange_Fcnt{Fcnt: s.changedFrom}}
+			r.puts = append(r.puts, e)
+		}
+	})
 	for _, m := range meters {
 		for _, f := range m.frames {
 			f.owed = (f.owed || f.sound() && !f.barred && !f.mayBeGarbage) && !f.given && !f.erased
