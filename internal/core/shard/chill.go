@@ -195,7 +195,11 @@ func (c chill) revive(keys *control.ColdKeys) (r table.Row, revived bool) {
 	if p.live || len(p.liveOthers) > 0 || slices.ContainsFunc(p.endedOthers, c.stillClaims) || c.sessions.Used() >= sessions.Most || len(c.cold.Counters(pairOf(m))) == 0 {
 		return 0, false
 	}
-	kind, ok := c.sessions.KindFor(nil, m, sessions.Keeps{})
+	var room sessions.Correction
+	if c.level.Has(levels.Corrections) { // its kind was accepted once, and nobody would hear of a refusal
+		room = func(bool) bool { return true }
+	}
+	kind, ok := room.KindFor(c.sessions, nil, m, sessions.Keeps{})
 	if !ok {
 		return 0, false
 	}

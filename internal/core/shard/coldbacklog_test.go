@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -121,5 +122,28 @@ func TestAColdSessionForgetsNoneOfItsUnusedCounters(t *testing.T) {
 	}
 	if got := r.countersOf(m)[runs:]; !slices.Equal(got, []uint32{0, runs, 2*runs - 2}) {
 		t.Errorf("its backlog gave %v", got)
+	}
+}
+
+func TestAFullTableOfKindsKeepsNoColdSessionFromItsBacklogOrItsReturn(t *testing.T) {
+	for _, returns := range []bool{false, true} {
+		r, m := newRig(t), newMeter(1, frame.Lean, 0)
+		m.Type = new("water")
+		r.put(m)
+		r.wait(time.Hour)
+		r.disable(m)
+		serials := &control.Put{}
+		for eui := range uint64(4095) {
+			other := newMeter(2+eui, frame.Lean, 0)
+			other.Type = new(strconv.FormatUint(eui, 10))
+			serials.Meters = append(serials.Meters, other.Meter)
+		}
+		r.execute(&control.Command{Op: &control.Command_Put{Put: serials}})
+		if r.wait(time.Hour); returns {
+			r.wake(m)
+		}
+		r.offerHeard(time.Minute, m, 0)
+		r.wantCounters(m, 0)
+		r.checkFollower()
 	}
 }

@@ -21,7 +21,7 @@ const (
 	// MaxOtherFormats is how many formats a meter may have beside its usual one.
 	MaxOtherFormats = 3
 
-	// usualKinds is the limit that users are told of. The numbers from there to maxKinds are for a Correction.
+	// usualKinds is the limit that users are told of. The numbers from there to maxKinds are for a Correction, and for cold sessions that return.
 	usualKinds, maxKinds = 4096, 1 << 14
 )
 
