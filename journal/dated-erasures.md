@@ -29,6 +29,6 @@ With `-erasure-level 5` it fails, and so do the stories of seven scripts. The th
 - `handover-overtakes-an-epoch` is mended by the report's time, within 10 s of the handover on the shard's clock. The handover has the earliest clock, so no constant error costs the heir a reading.
 - `suspended-pass-outlasts-old-erasure` stays. Dropping each report from before any forgotten erasure of level 4 would lose others' readings with no suspension, and such an erasure has no time of day to make a mark from.
 - A meter that is erased over three days after its removal has no row, so nothing ties it to its keys. The manual says so, and the two-shard property test excuses only that.
-- The two simulated leaks of the patch that was taken out were not traced.
+- The two simulated leaks of the patch that was taken out were [traced later](bugs/erasure-takes-heirs-reports.md).
 - `appeal-outlasts-erasure` and `elections-restart-an-erasure` stay, and were only read. An appeal names no address, so an erasure would have to drop those of all meters, and with them their readings. A call could outlast an election only if the log told the new leader whose tickets had changed which meters.
 - With narrower excuses, the simulation showed one more bug of 0.6. A handover's cover took the heir's unexplained verdicts for as long as earlier copies were held. Those say that they follow it, and are now spared (`shard.TestAnErasureSparesTheHeirsVerdictsWhileCopiesFromBeforeTheHandoverAreHeld`).

@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
@@ -172,6 +173,52 @@ func TestOneClockThatIsAheadLeavesAnErasureWhole(t *testing.T) {
 		r.run(time.Second)
 	}
 	r.wantCounters(m, 1)
+}
+
+func TestALateReportIsErasedThoughOneClockIsFarAhead(t *testing.T) {
+	with := func(ahead time.Duration) error {
+		r, m := newRig(t), newMeter(1, frame.Lean, 0)
+		r.put(m)
+		r.wait(day)
+		r.eraseAt(0, m)
+		r.put(m)
+		r.wait(time.Hour)
+		stored := record.AppendReport(nil, r.heard(m, 0, 0), 1, (day - time.Minute).Milliseconds())
+		r.leader.Backdate(r.now, stored, r.now.Milliseconds(), (r.now + ahead).Milliseconds)
+		r.leader.Admit(r.now, mustTake, stored)
+		if r.run(time.Second); len(r.readings) > 0 {
+			return errors.New("a frame from a minute before the erasure is delivered")
+		}
+		return nil
+	}
+	if err := with(time.Second); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "fast-clock-spares-erased-reports", func() error { return with(13 * time.Minute) })
+}
+
+// A removal keeps nothing that ties a meter to its addresses for longer than its rows.
+func TestAnErasureLongAfterARemovalTakesTheUnexplainedReports(t *testing.T) {
+	after := func(pause time.Duration) error {
+		r, m := newRig(t), newMeter(1, frame.Lean, 0)
+		r.put(m)
+		r.removeForGood(m)
+		for ; pause > 0; pause -= time.Hour {
+			r.now += time.Hour
+			r.execute(&control.Command{Op: &control.Command_Ends{}})
+			r.run(time.Second)
+		}
+		r.offer(r.heard(m, 0, 0))
+		r.run(timing.HoldAtMost)
+		if r.eraseAt(0, m); r.servesLastVerdict() {
+			return errors.New("the verdict of its last frame is still served")
+		}
+		return nil
+	}
+	if err := after(day); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "removal-hides-reports-from-erasure", func() error { return after(8 * day) })
 }
 
 func TestNoErasureShortensAnEarlierOne(t *testing.T) {

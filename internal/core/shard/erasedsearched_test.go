@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +10,7 @@ import (
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // pooled is a copy that the search has had since some time of the rig's.
@@ -151,4 +154,29 @@ func TestASlowRepairThatIsKeptAfterAHandoverIsErasedWithTheFormerMeter(t *testin
 	r.run(10 * time.Second)
 	r.wantOnly(heir, 11)
 	r.checkFollower()
+}
+
+// A node that was paused still has the copy in its pool, and one of the meter's next frame sets off the search.
+func TestALaterCopyDoesNotDateAFrameThatIsKeptFromOneBeforeAnErasure(t *testing.T) {
+	at := func(level levels.Level) error {
+		r, m, other := (&rig{t: t, upTo: level}).start(), newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
+		r.wait(time.Hour)
+		old, others := r.pool(m, 0), r.pool(other, 0)
+		r.run(timing.HoldAtMost)
+		r.erase(m)
+		r.wait(timing.CopiesLast + time.Second)
+		r.tryGroup(m, 0, old, r.pool(m, 1))
+		r.tryGroup(other, 0, others, r.pool(other, 1))
+		r.put(m)
+		r.put(other)
+		r.run(timing.HoldAtMost)
+		if got := r.delivered(); len(got) != 1 || got[0].DevEui != other.DevEui {
+			return fmt.Errorf("at level %d, %d readings came, and just the other meter's should", level, len(got))
+		}
+		return nil
+	}
+	if err := errors.Join(at(levels.Fifth), at(levels.Sixth)); err != nil {
+		t.Error(err)
+	}
+	knownbug.Expect(t, "paused-search-outlasts-early-erasure", func() error { return at(levels.Fourth) })
 }
