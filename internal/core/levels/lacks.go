@@ -52,10 +52,12 @@ var lackedBelow = [Newest + 1][]string{
 		"A restored cluster only counts the sessions that it is given, so lists that overlap can open it, and joins can keep it shut.",
 		"A consumer that a restore has lost is not told what it has missed in a shard that was split before the backup.",
 		"Other networks' frames can leave no room for those of a range whose first meter has yet to be registered.",
-		"The frames of a suspended session, and of twins, expire if all of their shard's machines are suspended for days.",
+		"The frames of a suspended session, and of twins, expire if all of their shard's machines are suspended for days, or it stays shut for that long after a restore or an accepted loss.",
 		"An election while a list with wrong keys is being put right can leave first plain frames waiting for their second.",
 		"A meter that sends in a pending or replaced session counts as silent, and the list of silent meters can lack a last reading.",
 		"After a gateway's reboot, lost readings can count for days that have yet to come.",
+		"If a restored cluster stays shut for two days, the readings that a table or topic has do not come again for the other consumers.",
+		"A cold session can neither return nor deliver its backlog while its shard has 4,096 other kinds of meter.",
 		"A session that goes cold or is removed forgets its unused counters past the last 2,000 runs.",
 	},
 }

@@ -30,6 +30,7 @@ func (l *lifecycle) forkAfterLoss(base uint64) {
 	before := len(l.readingForks)
 	if l.fork(base); len(l.readingForks) > before {
 		l.holdForLostConsumers()
+		holdWhileShut(l.parts)
 	}
 }
 

@@ -13,12 +13,26 @@ import (
 // last only because a leader renews them, and none has run while the machines were suspended. So their addresses are owed a try first.
 func holdThroughLeap(p *parts, before time.Duration) {
 	const leap = 6 * time.Hour
-	if p.clock-before < leap || !p.level.Has(levels.LeapsAwaitRenewal) || p.kept.Counts().Waiting == 0 {
+	if p.clock-before >= leap && p.level.Has(levels.LeapsAwaitRenewal) {
+		oweRenewals(p, before)
+	}
+}
+
+// holdWhileShut follows a loss or a restore. The shard then tries and renews no kept frame until the operator opens it, which may take days.
+func holdWhileShut(p *parts) {
+	if p.level.Has(levels.ShutShardsHold) {
+		kept.OweDueTries(p.kept, p.clock)
+		oweRenewals(p, p.clock)
+	}
+}
+
+func oweRenewals(p *parts, since time.Duration) {
+	if p.kept.Counts().Waiting == 0 {
 		return
 	}
 	for r := range table.Row(p.sessions.Rows()) {
 		if sessions.AwaitsDecision(&p.sessions.View, r) {
-			p.kept.TryAgain(kept.Due(p.sessions.At(r).Addr()).OwedFrom(before))
+			p.kept.TryAgain(kept.Due(p.sessions.At(r).Addr()).OwedFrom(since))
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/store/numbering"
 )
 
 func TestTheFramesOfASuspendedSessionAndOfTwinsWaitForTheOperator(t *testing.T) {
@@ -83,4 +84,59 @@ func TestASuspendedSessionsFramesOutlastALeapOfTheClock(t *testing.T) {
 		r.wantCounters(m, 0, 1)
 		r.checkFollower()
 	}
+}
+
+func TestFramesThatAreOwedATryOutlastAShardThatStaysShut(t *testing.T) {
+	for _, suspended := range []bool{true, false} {
+		r, m := newRig(t), newMeter(1, frame.Lean, 0)
+		if r.put(m); suspended {
+			r.execute(m.suspension())
+			r.send(m, 1)
+		}
+		r.offer(r.heard(newMeter(3, frame.Lean, 0), 0, 0))
+		if r.run(time.Minute); !suspended {
+			w := r.witness("broker")
+			w.Add(r.repairedDelivery(m, 1), table1)
+			w.Finish()
+		}
+		shut := true
+		r.elect()
+		r.leader.Shut = func() bool { return shut }
+		r.applyEntry(r.leader.Fork(numbering.Base(1, 7)))
+		for range 5 * 24 {
+			r.now += time.Hour
+			r.execute(&control.Command{Op: &control.Command_Ends{}})
+		}
+		shut = false
+		if r.run(time.Minute); r.state.Kept().Expired != 1 {
+			t.Errorf("suspended %t: just the stranger's frame should have expired: %+v", suspended, r.state.Kept())
+		}
+		r.put(m)
+		if r.run(time.Second); len(r.readings) != 1 {
+			t.Errorf("suspended %t: %d readings came: %+v", suspended, len(r.readings), r.state.Kept())
+		}
+	}
+}
+
+func TestAWitnessedCounterStaysOpenForTwoDaysFromTheOpening(t *testing.T) {
+	r, m, shut := newRig(t), newMeter(1, frame.Lean, 0), true
+	r.put(m)
+	w := r.witness("broker")
+	for fcnt := range uint32(2) {
+		d := r.repairedDelivery(m, fcnt)
+		d.Evidence = nil
+		w.Add(d, table1)
+	}
+	w.Finish()
+	r.elect()
+	r.leader.Shut = func() bool { return shut }
+	for fcnt, hours := range []int{5*24 + 46, 3} {
+		for hour := range hours {
+			shut = fcnt == 0 && hour < 5*24
+			r.now += time.Hour
+			r.execute(&control.Command{Op: &control.Command_Ends{}})
+		}
+		r.send(m, uint32(fcnt))
+	}
+	r.wantCounters(m, 0)
 }

@@ -65,6 +65,11 @@ func (d *delivery) step(data []byte) error {
 		d.kept.NoteUnconfirmed(d.sessions.Present(s.Proof.Session), s.Proof.FCnt, d.clock)
 	case entry.NoteShutOut, entry.NoteReadmitted:
 		return d.noteShutOut(&s)
+	case entry.NoteShut:
+		if !d.level.Has(levels.ShutShardsHold) {
+			return codec.ErrMalformed
+		}
+		d.repeats.Prolong(d.clock)
 	case entry.Surveyed:
 		return d.surveyed(&s)
 	case entry.Sorted:

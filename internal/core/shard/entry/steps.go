@@ -47,6 +47,8 @@ const (
 	NoteShutOut
 	// NoteReadmitted says there that some station is no longer shut out.
 	NoteReadmitted
+	// NoteShut says that the shard still takes no reports, from the sixth level on.
+	NoteShut
 )
 
 // The steps of second passes, from the fifth level on.
@@ -142,7 +144,7 @@ func ReadStep(data []byte) (Step, error) {
 		s.Proof = Proof{Session: table.Row(c.U32()), FCnt: c.U32()}
 	case LegacyProlong:
 		s.Proof.Session = table.Row(c.U32())
-	case DropFrame, NoteReadmitted, SetPlainRisk, AddPlainRisk, BoundPasses, BeginPasses, NoteSweep, BeginSweep, NoteSpoilt:
+	case DropFrame, NoteReadmitted, NoteShut, SetPlainRisk, AddPlainRisk, BoundPasses, BeginPasses, NoteSweep, BeginSweep, NoteSpoilt:
 	default:
 		c.Fail()
 	}

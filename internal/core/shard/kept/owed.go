@@ -27,6 +27,16 @@ func (d Due) stamp() Due { return d &^ (handedOn - 1) }
 // OwedFrom stamps an address whose sessions have just changed. It is for the fourth level.
 func (d Due) OwedFrom(clock time.Duration) Due { return d | Due(clock/time.Hour+1)*stampHour }
 
+// OweDueTries stamps the addresses that are due for some change, and have no stamp.
+func OweDueTries(s *Store, clock time.Duration) {
+	for i, d := range s.due {
+		if d.stamp() == 0 && d >= InHand {
+			s.due[i] = d.OwedFrom(clock)
+		}
+	}
+	s.owed = oldestStamp(s.due)
+}
+
 // older returns one of two stamps, of which either may be missing.
 func older(a, b Due) Due { return cmp.Or(min(a, b), a, b) }
 
@@ -70,7 +80,7 @@ func handOn(tried, rest []Due) (stamped bool) {
 	return stamped
 }
 
-// AwaitsRenewal reports whether the address at a position is due because the clock has leapt. Only those have a stamp and no flag.
+// AwaitsRenewal reports whether the address at a position is due because the clock has leapt, or the shard was shut. Only those have a stamp and no flag.
 func AwaitsRenewal(v *View, position uint64) bool {
 	first, end := v.DuePositions()
 	return position >= first && position < end && v.due[position-first].stamp() != 0 && v.DueAt(position) < InHand

@@ -4,7 +4,7 @@
 // counter open, so that a station can bring it again. Invariants:
 //
 //  1. Such a reading is listed here until it has been delivered again, or its counter has been closed. So its store never gets it twice.
-//  2. A sweep closes those that no station has brought within OpenFor.
+//  2. A sweep closes those that no station has brought within OpenFor. That runs from when the shard was last said to be shut.
 package repeats
 
 import (
@@ -61,6 +61,13 @@ func (w *Watch) Table() *table.Table { return w.rows }
 // Begin is for a restore.
 func (w *Watch) Begin(untilMs int64, clock time.Duration) {
 	w.untilMs, w.closesAt, w.swept = max(w.untilMs, uint64(untilMs)), uint64(clock+OpenFor), 0
+}
+
+// Prolong is for a shard that is still shut, so that no station has had its chance. A sweep that has begun goes on.
+func (w *Watch) Prolong(clock time.Duration) {
+	if w.closesAt > uint64(clock) {
+		w.closesAt = uint64(clock + OpenFor)
+	}
 }
 
 // Begun reports whether the shard, or one that it descends from, has been restored.

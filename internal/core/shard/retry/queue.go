@@ -97,6 +97,7 @@ type Queue struct {
 	tendedAt, wroteAt time.Duration
 	soughtAt          time.Duration // the last seekSilent, on the shard's clock
 	shut              bool          // the last tick was a TickShut
+	sayShutAt         time.Duration // when the next NoteShut is due
 	told              uint64        // the last position of a due address that the log was told of
 }
 
@@ -182,10 +183,15 @@ func (q *Queue) Tick(now time.Duration, rate float64) *Round {
 	return q.rounds.current
 }
 
-// TickShut is Tick for a shard that must try no frame. It only sorts them for a split, which would otherwise wait until the shard is open.
+// TickShut is Tick for a shard that must try no frame. It only sorts them for a split, which would otherwise wait
+// until the shard is open, and says each hour that it is shut, so that the time for stations to send again does not run out meanwhile.
 func (q *Queue) TickShut(now time.Duration) *Round {
 	const work = 1000
 	q.now, q.shut = now, true
+	if now >= q.sayShutAt && q.leader.Level().Has(levels.ShutShardsHold) {
+		q.sayShutAt = now + time.Hour
+		q.leader.Write(entry.Step{Code: entry.NoteShut})
+	}
 	r, before := &q.rounds, q.rounds.current
 	switch {
 	case !r.unsorted():
