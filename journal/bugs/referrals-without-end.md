@@ -10,6 +10,7 @@ Placing that one followed the same links, and referred it or its neighbours agai
 **Fix.** If a referral has brought the same bytes before, the new copy joins that one, and follows no other link. It still brings its senders.
 Never referring a referred copy was rejected, since that is how a copy with a damaged address gets its verdict once its frame is rebuilt. That was not measured.
 
-**What is left.** The earlier copy is found through the index, which could miss it if later copies had taken every one of its bands.
+**What was left.** The earlier copy is found through the index, which misses it if later copies have taken every one of its bands. A random crowd of 12 look-alikes showed that, with the 152nd seed.
+So a pool now also remembers, for up to 10 s, to which addresses it has passed on each copy that came by referral.
 
-**Test.** `search.TestACopyThatResemblesAStrangersFrameIsNotReferredWithoutEnd` failed before the fix. The seed now passes in 6 s.
+**Test.** `search.TestACopyThatResemblesAStrangersFrameIsNotReferredWithoutEnd` failed before the fix. The seed now passes in 6 s. `TestNoCrowdOfLookAlikesIsReferredWithoutEnd` has the crowds.

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -73,5 +74,50 @@ func TestACopyThatResemblesAStrangersFrameIsNotReferredWithoutEnd(t *testing.T) 
 		}
 		bring(record.Report(referred[0].Report).Frame())
 		referred = referred[1:]
+	}
+}
+
+// Look-alikes take each other's bands in the index, so that a referral may not find the earlier copy with its bytes.
+func TestNoCrowdOfLookAlikesIsReferredWithoutEnd(t *testing.T) {
+	format := frame.Default()
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var referred []*control.Stray
+		p := New(Config{
+			Format: format, Shards: shardmap.Even(1).Fixed, Node: 1, Workers: 1, MaxBytes: 1 << 20,
+			Now: func() time.Duration { return 0 }, Wake: func() {}, Level: func() admit.Level { return admit.Calm }, Dropped: func() {},
+			Refer: func(s *control.Stray) { referred = append(referred, s) }, Resolve: func(int, *control.Resolution) {},
+		})
+		bring := func(r record.Report) *Copy {
+			c := &Copy{Report: r, Referred: make([]infer.Sender, 1)}
+			p.Add(c)
+			p.readInbox(0)
+			return c
+		}
+		var sent [3][]byte
+		for i := range sent {
+			keys := frame.Session{Addr: frame.DevAddr(1 + i), NwkSKey: frame.Key{1}, AppSKey: frame.Key{2}, Profile: frame.Lean, Usual: frame.Header{Port: 1}}
+			sent[i], _, _ = format.Encode(nil, &keys, frame.Uplink{Header: keys.Usual, Payload: make([]byte, format.ReadingLen())})
+		}
+		for id := range uint64(12) {
+			own := sent[random.IntN(len(sent))]
+			heard := slices.Clone(own)
+			for range random.IntN(6) {
+				at := bandBytes * random.IntN(len(heard)/bandBytes)
+				copy(heard[at:at+bandBytes], sent[random.IntN(len(sent))][at:])
+			}
+			c := bring(record.AppendReport(nil, &api.Report{Id: id, Frame: heard, Crc: api.RadioCRC_RADIO_CRC_ABSENT}, 1, 0))
+			if c.group.finding == nil && random.IntN(2) == 0 {
+				c.group.finding = (&record.Finding{EUI: 1, Session: 1, Frame: own}).Append(nil)
+			}
+		}
+		for answered := 0; len(referred) > 0; answered++ {
+			if answered > 1000 {
+				t.Fatalf("seed %d: 12 copies refer each other without end", seed)
+			}
+			next := referred[0]
+			referred = referred[1:]
+			bring(next.Report)
+		}
 	}
 }

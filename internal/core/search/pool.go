@@ -143,6 +143,7 @@ type Pool struct {
 	schedule      schedule
 	strays, mixed queue
 	lessons       lessons
+	passedOn      passedOn
 }
 
 // finding is a shard's word that one of a group's candidates held.

@@ -2,6 +2,7 @@ package search
 
 import (
 	"slices"
+	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
@@ -9,6 +10,7 @@ import (
 	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/trellis"
 )
 
@@ -33,6 +35,30 @@ func (c *Copy) repeatsReferral(earlier *Copy) bool {
 	return len(c.Referred) > 0 && len(earlier.Referred) > 0 && slices.Equal(c.Report.Frame(), earlier.Report.Frame())
 }
 
+// passedOn has the recent referrals of copies that had come by referral themselves. Each comes back
+// as a new Copy, and look-alikes can hide the earlier one in the index, so only this ends their rounds. The pool's lock guards it.
+type passedOn struct {
+	seen  map[referral]bool
+	since time.Duration
+}
+
+type referral struct {
+	station, report uint64
+	to              frame.NwkAddr
+}
+
+// add reports whether a referral is new. It forgets them all now and then, since a second pass may search a copy again.
+func (p *passedOn) add(now time.Duration, c *Copy, to frame.NwkAddr) bool {
+	const most = 1 << 14
+	if p.seen == nil || len(p.seen) == most || now-p.since > timing.Deadline {
+		*p = passedOn{map[referral]bool{}, now}
+	}
+	one := referral{c.Report.Station(), c.Report.ID(), to}
+	isNew := !p.seen[one]
+	p.seen[one] = true
+	return isNew
+}
+
 // claim refers a copy to the shard that seems to have delivered its transmission, and reports whether
 // that is news. It is only a hint, so the copy waits a little for the answer, and then goes on like any other.
 func (p *Pool) claim(c *Copy) bool {
@@ -43,7 +69,7 @@ func (p *Pool) claim(c *Copy) bool {
 // referTo leaves a copy that a finding may explain to the meter's leader, which knows more than the bytes.
 func (p *Pool) referTo(finding []byte, c *Copy) {
 	if f, err := record.ParseFinding(finding); err == nil {
-		if l, intact := p.cfg.Lengths().Identify(f.Frame); intact {
+		if l, intact := p.cfg.Lengths().Identify(f.Frame); intact && (len(c.Referred) == 0 || p.passedOn.add(p.now(), c, l.NwkAddr(f.Frame))) {
 			p.refer(c, l.NwkAddr(f.Frame))
 		}
 	}
