@@ -8,6 +8,9 @@
 
 **What else was considered.** The latest clock would lose nothing, but one that is a year fast would undo every disabling for that year. The shard's own clock stands still in an outage.
 
-**Limit.** A report is dated by the node that takes it, and keeps no trace of that clock. So a fast node still makes a backlog look later than its session's lapse. `TestABacklogIsDeliveredThroughANodeWhoseClockIsFast` expects that to fail, as `fast-clock-strands-a-cold-backlog`. No alert tells of clocks that disagree.
+**Reports.** They were still dated by the node that took them. So a fast node stranded a backlog, and a slow one delivered frames from after the disabling. A node now dates reports by the middle clock if its own is over 10 s from that.
+The margin is there because a slow link makes a peer's clock seem behind. The node also needs a peer's last message to have shown the difference, or its own suspension would make all peers seem slow. With right clocks, a batch costs one more reading of the clock.
 
-**Test.** `TestOneWrongClockDoesNotMoveTheTimeOfADisabling` in the simulation.
+**Limit.** Neither of two nodes can tell whose clock is wrong, so each keeps its own. That is what is left of `fast-clock-strands-a-cold-backlog`. No alert tells of clocks that disagree.
+
+**Tests.** `TestOneWrongClockDoesNotMoveTheTimeOfADisabling` and `TestOneWrongClockDoesNotMoveTheTimeOfABacklog` in the simulation. `TestABacklogIsDeliveredThroughAFastClockWhileANodeIsDown` has the expected failure.

@@ -92,20 +92,6 @@ func TestAGuessIsNotEnoughForARemovedMeterOrBelowTheSixthLevel(t *testing.T) {
 	}
 }
 
-func TestABacklogIsDeliveredThroughANodeWhoseClockIsFast(t *testing.T) {
-	through := func(fast time.Duration) error {
-		r, m := newDisabledRig(t, frame.Lean)
-		if r.offerHeard(time.Hour/2+fast, m, 0); len(r.readings) == 0 {
-			return errors.New("a frame from half an hour before the disabling is not delivered")
-		}
-		return nil
-	}
-	if err := through(time.Minute); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, "fast-clock-strands-a-cold-backlog", func() error { return through(time.Hour) })
-}
-
 func TestAColdSessionForgetsNoneOfItsUnusedCounters(t *testing.T) {
 	const runs = 5000
 	r, m := (&rig{t: t, archiveAt: 1}).start(), newMeter(1, frame.Lean, 0)

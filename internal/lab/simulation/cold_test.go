@@ -2,7 +2,9 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +14,8 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/lab/knownbug"
+	"fernmoor.example/reweave/internal/lab/long"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/vfs"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
@@ -180,6 +184,62 @@ func (c *cluster) readingsOf(eui uint64) (count int) {
 }
 
 // Any node may take the call, so the wrong clock is each one's in turn.
+func TestOneWrongClockDoesNotMoveTheTimeOfABacklog(t *testing.T) {
+	scenario(t, 25, func(s *shape) { quietUndamagedFleet(s); threeNodes(s) }, func(c *cluster) {
+		for i := range uint64(6) {
+			if err := c.sendAroundADisabling(i, time.Duration(i%2*2)*time.Hour-time.Hour); err != nil {
+				c.fail("%v", err)
+			}
+		}
+	})
+}
+
+// Neither of two nodes can tell whose clock is wrong.
+func TestABacklogIsDeliveredThroughAFastClockWhileANodeIsDown(t *testing.T) {
+	long.Skip(t)
+	t.Parallel()
+	c := newCluster(1)
+	quietUndamagedFleet(&c.shape)
+	threeNodes(&c.shape)
+	knownbug.Expect(t, "fast-clock-strands-a-cold-backlog", func() (stranded error) {
+		if err := c.run(func() {
+			c.machines[2].kill()
+			for i := uint64(0); i < 12 && stranded == nil; i += 3 {
+				stranded = cmp.Or(c.sendAroundADisabling(i, time.Hour), c.sendAroundADisabling(i+1, time.Hour))
+			}
+			c.machines[2].start()
+		}); err != nil {
+			t.Fatal(err)
+		}
+		return stranded
+	})
+}
+
+// sendAroundADisabling has a new meter send before it and after it. Both frames come while one clock, which takes turns, is wrong.
+func (c *cluster) sendAroundADisabling(turn uint64, wrongBy time.Duration) error {
+	for _, m := range c.machines {
+		m.stepClock(-m.skew)
+	}
+	s := &sleeper{meter: meter{eui: 1<<33 + turn, session: c.newSession()}, heardOn: c.calendar()}
+	s.session.Profile = frame.Lean
+	c.do("a meter", func() { c.register(&s.meter) })
+	c.wait(2 * time.Second)
+	c.do("a disabling", func() { c.removeMeters(&api.RemoveMetersRequest{DevEuis: []uint64{s.eui}, KeepSettings: true}) })
+	c.machines[turn%3].stepClock(wrongBy)
+	c.wait(4 * time.Second)
+	for fcnt := range uint32(2) {
+		tx := c.encode(s.eui, &s.session, fcnt, c.randomReading(), false)
+		c.forgo("its readings are counted here", tx)
+		c.sendHeld(s, tx)
+		c.wait(10 * time.Second)
+		if got := c.readingsOf(s.eui); got != 1 {
+			return fmt.Errorf("meter %d has %d readings of %d frames, and sent just the first before it was disabled", turn, got, fcnt+1)
+		}
+		s.heardOn = c.calendar()
+	}
+	return nil
+}
+
 func TestOneWrongClockDoesNotMoveTheTimeOfADisabling(t *testing.T) {
 	scenario(t, 2, func(s *shape) { quietUndamagedFleet(s); threeNodes(s) }, func(c *cluster) {
 		for i := range uint64(12) {

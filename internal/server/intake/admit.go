@@ -40,7 +40,7 @@ type station struct {
 // admit queues a batch's reports for their shards, or refuses them.
 func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 	now, cameAt := in.now(), in.cfg.Process.Wall().UnixMilli()
-	heardAt := in.date(batch, cameAt, now)
+	heardAt := in.date(batch, in.cfg.TimeOfDay().UnixMilli(), now)
 	s.setStandby(batch.Standby && len(batch.Reports) == 0)
 	backlog := batch.WaitedMs > api.BacklogAfterMs
 	ahead := s.expect(now, len(batch.Reports), time.Duration(batch.WaitedMs)*time.Millisecond)

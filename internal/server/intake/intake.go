@@ -39,9 +39,11 @@ type Outcome struct {
 type Config struct {
 	// Process defaults to the real one.
 	Process loop.Process
-	Format  *frame.Format
-	Shards  func() *shardmap.Map
-	Cores   int
+	// TimeOfDay dates the reports. It defaults to the Process's.
+	TimeOfDay func() time.Time
+	Format    *frame.Format
+	Shards    func() *shardmap.Map
+	Cores     int
 	// StationRate is the reports a second that one station may offer live, and
 	// again as backlog.
 	StationRate int
@@ -126,6 +128,9 @@ type sender struct {
 // New returns an intake whose door is Shut.
 func New(cfg Config) *Intake {
 	cfg.Process = cmp.Or(cfg.Process, loop.System)
+	if cfg.TimeOfDay == nil {
+		cfg.TimeOfDay = cfg.Process.Wall
+	}
 	in := &Intake{cfg: cfg, stations: map[uint64]*station{}}
 	in.answered = make(chan struct{}, 1)
 	in.streams.Store(&[]*stream{})

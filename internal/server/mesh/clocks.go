@@ -71,6 +71,28 @@ func (m *Mesh) Behind() time.Duration {
 	return all[len(all)/2].Truncate(time.Second)
 }
 
+// AgreedTime returns this node's time of day, unless most of the clocks that it hears, its own included, are
+// far from that on one side. It then returns the middle one, or the nearer of two.
+func (m *Mesh) AgreedTime() time.Time {
+	wall := m.cfg.Process.Wall()
+	if !m.outvoted.Load() { // as of the last message, so that a suspension does not make every peer seem slow
+		return wall
+	}
+	return wall.Add(m.outvotedBy(wall))
+}
+
+func (m *Mesh) compareClocks() { m.outvoted.Store(m.outvotedBy(m.cfg.Process.Wall()) != 0) }
+
+// outvotedBy overlooks as much as a slow link can make a peer's clock seem behind.
+func (m *Mesh) outvotedBy(wall time.Time) time.Duration {
+	all := slices.AppendSeq(make([]time.Duration, 1, 16), m.peersAhead(wall.Round(0)))
+	slices.Sort(all)
+	if by := min(max(0, all[(len(all)-1)/2]), all[len(all)/2]); by.Abs() > timing.Deadline {
+		return by
+	}
+	return 0
+}
+
 func (m *Mesh) peersAhead(wall time.Time) iter.Seq[time.Duration] {
 	return func(yield func(time.Duration) bool) {
 		now := m.cfg.Process.Now()

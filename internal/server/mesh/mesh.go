@@ -61,11 +61,12 @@ type Config struct {
 
 // Mesh is one node's links to the others. It is safe for concurrent use.
 type Mesh struct {
-	cfg     Config
-	mu      sync.Mutex                       // for writers of links
-	links   atomic.Pointer[map[uint32]*link] // never changed in place
-	inbound sync.Map                         // of *inbound, by peer
-	patient atomic.Bool                      // as of the last Seal
+	cfg      Config
+	mu       sync.Mutex                       // for writers of links
+	links    atomic.Pointer[map[uint32]*link] // never changed in place
+	inbound  sync.Map                         // of *inbound, by peer
+	patient  atomic.Bool                      // as of the last Seal
+	outvoted atomic.Bool                      // see AgreedTime
 }
 
 // New returns a mesh with no peers.
@@ -258,7 +259,9 @@ func (m *Mesh) Serve(from uint32, conn net.Conn) error {
 			return err
 		}
 		if kind := Kind(head[4]); kind == 0 {
-			l.hear(body)
+			if l.hear(body); len(body) == clocksBytes {
+				m.compareClocks()
+			}
 		} else if !order.ifNewest(serial, func() { m.cfg.Deliver(from, kind, body) }) {
 			return fmt.Errorf("node %d has opened a newer connection", from)
 		}

@@ -186,7 +186,7 @@ func (n *Node) openFront() {
 		Counts: func() bool { return topology.Has(n.layout.Get(), levels.CountedRetries) }})
 	n.tasks = append(n.tasks, late.Run)
 	n.intake = intake.New(intake.Config{
-		Process: n.Process, Format: n.format, Shards: n.router.Map, Cores: max(2, n.Cores), StationRate: n.StationRate, Store: n.router.Store,
+		Process: n.Process, TimeOfDay: n.mesh.AgreedTime, Format: n.format, Shards: n.router.Map, Cores: max(2, n.Cores), StationRate: n.StationRate, Store: n.router.Store,
 		Servers: n.layout.Servers, SameZone: func() []string { return topology.SameZone(n.layout.Get(), n.ID) },
 		Acked: n.metrics.Acked, Refused: n.metrics.Refused, LateAnswers: late.Add,
 		AddSignals: n.addSignals, NextPulse: func() (in, period time.Duration) { return n.pulse.Next() },
