@@ -257,6 +257,9 @@ func (c *restoreCmd) fromFile(ctx context.Context) (err error) {
 	}
 	from, err := backup.Open(file, key)
 	if err == nil {
+		if info, err := file.Stat(); err == nil && c.From != "-" && info.Mode().IsRegular() {
+			from.Notes = backup.NotesBeside(file.Name())
+		}
 		err = c.restore(ctx, from)
 	}
 	return c.failed(err)
@@ -352,6 +355,9 @@ func (c *restoreCmd) restore(ctx context.Context, from *backup.Backup) error {
 		for _, period := range topology.ForgotFor(&api.Topology{Recoveries: []*api.Recovery{topology.Recovering(made.Topology)}}, name) {
 			fmt.Printf("Consumer %s %s.\n", name, health.Missed(period))
 		}
+	}
+	if made.Unnoted != nil {
+		fmt.Printf("Note: the last restore cannot be noted beside the backup: %v. If you restore it more than once, name every table each time.\n", made.Unnoted)
 	}
 	printNextSteps("Restored", provision.Dir(c.Dir), made.Topology)
 	if made.Schedules {

@@ -179,13 +179,22 @@ func TestASecondRestoreBeginsAboveTheFirst(t *testing.T) {
 	t.Parallel()
 	c, backup := startCluster(t), filepath.Join(t.TempDir(), "backup")
 	c.reweave("backup", backup)
-	restoredEra := func() uint64 {
+	restoredEra := func(backup string, flags ...string) uint64 {
 		dir := provision.Dir(filepath.Join(t.TempDir(), "restored"))
-		run(t, binary, "restore", backup, string(dir), "--accept-repeats")
+		run(t, append([]string{binary, "restore", backup, string(dir), "--accept-repeats"}, flags...)...)
 		return topology.OwnHistory(must(layout.Stored(layout.Config{FS: vfs.System, Dir: dir.NodeData(101), Node: 101, Cluster: c.Admin.ClusterID()}))).Era
 	}
-	knownbug.Expect(t, "second-restore-stops-loading-job", func() error {
-		if first, second := restoredEra(), restoredEra(); second <= first {
+	if eras := []uint64{restoredEra(backup, "--rehearsal"), restoredEra(backup), restoredEra(backup)}; !slices.Equal(eras, []uint64{1, 1, 2}) {
+		t.Errorf("a rehearsal and two restores begin the eras %v", eras)
+	}
+	c.reweave("backup", backup) // so that cluster was not lost after all
+	first, copied := restoredEra(backup), filepath.Join(t.TempDir(), "copy")
+	if first != 1 {
+		t.Errorf("the restore of a later backup begins era %d", first)
+	}
+	check(os.WriteFile(copied, must(os.ReadFile(backup)), 0o600))
+	knownbug.Expect(t, "unnoted-restore-stops-loading-job", func() error {
+		if second := restoredEra(copied); second <= first {
 			return fmt.Errorf("they begin the eras %d and %d", first, second)
 		}
 		return nil

@@ -27,7 +27,8 @@ func (c *cluster) restore(backup string, flags ...string) (said string, nodes []
 func (c *cluster) restoreShut(backup string, flags ...string) (dir provision.Dir, said string, nodes []*localcluster.Process) {
 	dir = provision.Dir(filepath.Join(c.t.TempDir(), "restored"))
 	said = run(c.t, append([]string{binary, "restore", backup, string(dir)}, flags...)...)
-	first := 101 // each generation of restores takes the next hundred
+	_ = os.Remove(backup + "-restored.json") // for the harder case, in which two restores begin the same era
+	first := 101                             // each generation of restores takes the next hundred
 	if _, err := os.Stat(dir.NodeCredential(201)); err == nil {
 		first = 201
 	}

@@ -26,4 +26,5 @@ Promise 4 has them acknowledge in the first, when their marks or the operator's 
 |---|---|
 | `accept-loss` waits until every station has heard | A gateway that is off would keep the cluster down, and one that is installed later has heard nothing either |
 | A station keeps each report until all three replicas have it | The outage of one node would then fill every busy spool in three hours |
+| The survivors ask the stations for all since the loss, as after a restore | A forwarder may have stored those readings from the lost nodes, and would store them again. A restore marks what was heard before it as in doubt, but lost nodes can acknowledge at any later time, so every reading would have to be |
 | Two nodes serve only on a lease from the third | That is a quorum of three |

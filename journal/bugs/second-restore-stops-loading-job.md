@@ -6,12 +6,13 @@
 
 **The cause.** Both restores begin the same era, each at a random base, so in half of the shards the later rows have lower offsets.
 
-**It is open.** These were thought through, and none was built.
+**The fix.** A restore notes its newest era beside the backup, and the next begins above that. A rehearsal notes nothing, and a note that is older than the backup is ignored. Otherwise 31 drills would take offsets past what a JSON number holds.
+
+**What remains,** as `unnoted-restore-stops-loading-job`. A copied file or a read-only place lacks the note, and the note lacks the first cluster's accepted losses. These were thought through for that, and none was built.
 
 - A base that rises with the time of the restore. Two histories are told apart only if their bases differ by 2^38, which leaves 512 places in an era. That orders restores only coarsely, and those that fall together would be confused.
 - An era that rises with the time. An offset has only 15 bits for all of a cluster's eras.
 - An era that rises with the logarithm of the backup's age. About 100 eras for a restore would order two of one backup whose ages differ by a tenth. But a later restore of a newer backup would then always begin lower.
-- A note of the last era beside the backup. A copied file or a read-only place would lack it, and so would an accepted loss.
 - A forwarder that refuses to store rows below its own. That ends the silence, but stores nothing until a third restore names the table. It is the next to try, perhaps with a command that begins a new era in a running cluster.
 
-**The test.** `TestASecondRestoreBeginsAboveTheFirst` is an expected failure.
+**The test.** The script of this name, and `TestASecondRestoreBeginsAboveTheFirst`, which also has the expected failure. The other tests of the forwarders delete the note, so that they still cover two restores in one era.

@@ -45,7 +45,7 @@ func (s Shelf) WithNewest(ctx context.Context, choice Choice, use func(name stri
 		fetched := &watchedReader{from: file}
 		b, err := s.open(ctx, fetched, choice.Keys)
 		if err == nil {
-			b.erasures = erasures
+			b.erasures, b.Notes = erasures, shelfNotes{s}
 			err = use(stored.Name, b)
 		}
 		switch file.Close(); {

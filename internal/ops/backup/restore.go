@@ -38,7 +38,8 @@ type Backup struct {
 	Taken     time.Time
 	Authority *pki.Authority
 	Topology  *api.Topology
-	// Purpose is for the caller to set.
+	// These two are for the caller to set. Notes may be nil.
+	Notes   Notes
 	Purpose Purpose
 	rest    *reader
 	hasDays bool
@@ -145,6 +146,8 @@ type Restored struct {
 	Consumers map[string]bool
 	// Schedules says that it has a credential for a scheduler.
 	Schedules bool
+	// Unnoted says why an earlier restore, or a later one, may begin the same era as this one.
+	Unnoted error
 }
 
 // Restore fills a new or empty directory with the files of a cluster on nodes at
@@ -173,6 +176,8 @@ func (b *Backup) Restore(ctx context.Context, dir provision.Dir, places []*api.N
 		r.Topology.Backups.SinceUnix, r.Topology.Backups.LastUnix = now.Unix(), 0
 		r.Schedules = b.isReplacedBy(r.Topology)
 	}
+	r.takenEra, r.Unnoted = b.eraTaken(ctx)
+	r.Topology.NewestEra = max(r.Topology.NewestEra, r.takenEra)
 	witnesses.name(r.Topology)
 	// This is at any level. No log depends on it, and an earlier release passes over it.
 	r.recovery = &api.Recovery{Name: r.Topology.RestoreSalt, BeganUnix: topology.RestoreOf(r.Topology), BackupUnix: max(b.Taken.Unix(), 1)}
@@ -186,6 +191,9 @@ func (b *Backup) Restore(ctx context.Context, dir provision.Dir, places []*api.N
 	err = dir.FillAtOnce(func(dir provision.Dir, _ string) error {
 		return errors.Join(r.fill(ctx, dir, b), r.close())
 	})
+	if err == nil && !b.stopped && b.isReplacedBy(r.Topology) { // rehearsals would use up the eras that a JSON number holds
+		r.Unnoted = errors.Join(r.Unnoted, b.noteRestore(ctx, lastRestore{b.Authority.Cluster(), r.recovery.BeganUnix, r.newestEra}))
+	}
 	return r.Restored, err
 }
 
@@ -205,6 +213,8 @@ type restorer struct {
 	strays map[uint32][]stray
 	// laterEra is the newest of the shards that the backup lacks. A split may give their numbers again, in any shard, and must then begin in a newer one.
 	laterEra uint64
+	// takenEra is the newest that an earlier restore is known to have begun, and newestEra the newest that this one does.
+	takenEra, newestEra uint64
 }
 
 func (r *restorer) fill(ctx context.Context, dir provision.Dir, from *Backup) error {
@@ -298,6 +308,7 @@ func (r *restorer) restoreShard(ctx context.Context, number int, from *Backup) e
 	} else if era, err = r.catchUp(ctx, first, uint32(number)); err != nil {
 		return err
 	}
+	r.newestEra = max(r.newestEra, era)
 	// This comes second, to cover the rows that the witnesses' readings have added.
 	if err := r.repeatErasures(first, number, erasures); err != nil {
 		return err

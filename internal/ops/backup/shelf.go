@@ -22,6 +22,7 @@ import (
 //
 //	reweave.json        a label
 //	running.json        a sign of life
+//	restored.json       word of the last restore
 //	authority.age       the authority's file, in an envelope
 //	NUMBER-TIME.backup  a backup. The numbers give their order, whatever the clock did.
 //	NUMBER-TIME.json    its manifest, which is written once it is stored
@@ -31,7 +32,7 @@ type Shelf struct{ place.Place }
 const (
 	labelName, authorityName                    = "reweave.json", "authority.age"
 	backupSuffix, manifestSuffix, erasureSuffix = ".backup", ".json", ".erasure"
-	lifeName                                    = "running.json"
+	lifeName, lastRestoreName                   = "running.json", "restored.json"
 	timeInName                                  = "20060102T150405Z"
 )
 

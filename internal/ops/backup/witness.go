@@ -163,7 +163,7 @@ func (r *restorer) catchUp(ctx context.Context, replica hosted.RestoredShard, nu
 			history.Foreign = append(history.Foreign, &api.ForeignOffsets{Shard: number, From: from, To: to})
 		}
 	}
-	taken := max(history.GetEra(), 1) - 1
+	taken := max(history.GetEra(), r.takenEra+1) - 1
 	return max(state.Rejoin(cursors, resume, taken), r.laterEra) + 1, nil
 }
 
