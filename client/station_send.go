@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 const (
@@ -139,8 +140,12 @@ func (s *Station) nextBatch(b *batch, now time.Time) {
 
 // liveRoom lets late reports go only while less is in flight than the station hears in freshFor. After an outage every
 // station has ten times that. Sent at once, they would overload the nodes, whose refusals would then hold up the fresh ones too.
+// What it brings from a failed node is at most twice that, and would only wait another round trip.
 func (s *Station) liveRoom(l *link) int {
 	lateWindow := max(int(s.hearing.count)/int(paceSpan/freshFor), firstWindow)
+	if p := s.late.head; p != nil && p.heard.Before(l.opened) && time.Since(p.heard) < timing.Patience {
+		lateWindow *= int(timing.Patience / freshFor)
+	}
 	return s.liveThrottle.room(min(s.liveWaiting(), max(s.fresh.size, lateWindow-l.live.size)), l.live.size)
 }
 

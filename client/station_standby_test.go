@@ -137,3 +137,23 @@ func TestAStationLooksInOtherZonesFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestAllThatGathersInAFailoverGoesAtOnce(t *testing.T) {
+	const rate, outageMs = 100, 1400
+	onSceneWithStandby(t, func(s *scene, standby script) {
+		s.mu.Lock()
+		s.liveThrottle.window = 1000
+		s.mu.Unlock()
+		for ms := 0; ms < outageMs; ms += 1000 / rate {
+			if s.at(ms); ms%250 == 0 {
+				s.first.receipts <- &api.Receipt{Acked: []uint64{1 << 40}} // the node still serves some other shard
+			}
+			check(s.t, s.Offer(&api.Report{Id: uint64(2 + ms), Frame: []byte{2}}, time.Time{}))
+		}
+		s.mu.Lock()
+		s.hearing.count = rate * paceSpan.Seconds()
+		s.mu.Unlock()
+		s.first.link.hangUp(io.EOF)
+		s.expectInFlight(outageMs, standby, 1+rate*outageMs/1000)
+	})
+}
