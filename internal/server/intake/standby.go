@@ -28,14 +28,20 @@ func (in *Intake) countStreams() {
 	in.active.Store(active)
 }
 
-// SetLost tells every station if the list of lost peers has changed. One goroutine may call it.
+// SetLost tells every station if the list of lost peers has changed, and one that has just come if there are any:
+// it may have dialled because its own node is among them. One goroutine may call it.
 func (in *Intake) SetLost(peers []uint32) {
-	if slices.Equal(peers, in.lost) {
+	changed := !slices.Equal(peers, in.lost)
+	if !changed && len(peers) == 0 {
 		return
 	}
 	in.lost = peers
 	news := &api.Peers{Lost: peers}
 	for _, s := range *in.streams.Load() {
+		if s.toldLost && !changed {
+			continue
+		}
+		s.toldLost = true
 		s.mu.Lock()
 		s.receipt.Peers = news
 		s.dueBy(1)

@@ -27,6 +27,11 @@ func TestAStandbyIsNoLoadButHearsTheNews(t *testing.T) {
 	if r.SetLost([]uint32{3}); next() != nil {
 		t.Error("it heard the same again")
 	}
+	newcomer := r.connect(3)
+	if r.SetLost([]uint32{3}); !slices.Equal(newcomer.receipt.GetPeers().GetLost(), []uint32{3}) {
+		t.Error("a station that came later is not told")
+	}
+	r.offer(newcomer, &api.ReportBatch{Standby: true})
 	if r.SetDoor(fitness.Leaving); !next().GetMove() {
 		t.Error("it stays with a node that is leaving")
 	}

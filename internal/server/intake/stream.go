@@ -52,6 +52,7 @@ type stream struct {
 	// does not listen cannot fill the node with refusals. The reader owns this.
 	restUntil time.Duration
 	standby   atomic.Bool
+	toldLost  bool // SetLost's own
 	// forwarderSilent is as this stream has last told, so it ends with the agent that said it.
 	forwarderSilent atomic.Bool
 
