@@ -132,3 +132,21 @@ func TestAnEnclosedMessageNeverWaitsLong(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeerIsToldAtTheNextPulseThatItIsLost(t *testing.T) {
+	const pulse = 10 * time.Millisecond
+	m, pass := tapped()
+	pass(timing.Ping / 2)
+	l := m.link(2)
+	_, _ = arrivals{bytes.NewReader([]byte{0}), l}.Read(make([]byte, 1))
+	for range timing.Alive / pulse {
+		if !l.toldHeard.Load() {
+			t.Fatalf("it was told after %v", l.since(&l.heard))
+		}
+		pass(pulse)
+		m.Seal(pulse, true)
+	}
+	if writes := pass(0); l.toldHeard.Load() || len(writes) != 1 {
+		t.Errorf("it has not been told after %v: %v", l.since(&l.heard), writes)
+	}
+}

@@ -33,8 +33,10 @@ type link struct {
 
 	heard, hearsUs atomic.Int64 // when anything last came, and when it did with hearing set; on the mesh's clock
 	hearing        atomic.Bool  // the last ping said that the peer hears us
+	toldHeard      atomic.Bool  // and the last to it, that we hear it
 	echoed, trip   atomic.Int64 // when the last probe to come back was sent, and how long it took
 	epoch          atomic.Uint32
+	answeredIn     atomic.Uint32 // the epoch at hearsUs
 	wake, retry    chan struct{}
 	overflowed     chan struct{}
 
@@ -77,9 +79,12 @@ func (l *link) lost(silence time.Duration) bool {
 	return l.pace.Lost(l.mesh.now(), silence)
 }
 
-// answered notes that the peer, which hears this node, was heard at now.
+// answered notes that the peer, which hears this node, was heard at now. A silence in which a connection was replaced says
+// nothing of its pace. After an outage the two connections come back apart, and the old one's last bytes may come before either.
 func (l *link) answered(now time.Duration) {
-	if silence := now - time.Duration(l.hearsUs.Swap(int64(now))); silence > liveness.Usual {
+	epoch := l.epoch.Load()
+	unbroken := l.answeredIn.Swap(epoch) == epoch
+	if silence := now - time.Duration(l.hearsUs.Swap(int64(now))); unbroken && silence > liveness.Usual {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.pace.Heard(now, silence)
@@ -216,11 +221,11 @@ func (l *link) ping(ctx context.Context) {
 	}
 }
 
-// pingIfDue queues a ping, and perhaps a probe, if it would be due within some time. It returns the time until the next is.
+// pingIfDue queues a ping, and perhaps a probe, if it would be due within some time, or the peer has just been lost. It returns the time until the next is.
 func (l *link) pingIfDue(within time.Duration) (next time.Duration) {
-	now := l.mesh.now()
+	now, news := l.mesh.now(), l.toldHeard.Load() && l.lost(l.since(&l.heard))
 	l.mu.Lock()
-	if next = l.pingedAt + timing.Ping - now; next > within {
+	if next = l.pingedAt + timing.Ping - now; next > within && !news {
 		l.mu.Unlock()
 		return next
 	}
@@ -245,6 +250,7 @@ func (l *link) queuePing() {
 	if !l.lost(l.since(&l.heard)) {
 		hearing[0] = pingHeard
 	}
+	l.toldHeard.Store(hearing[0] == pingHeard)
 	l.enqueue(true, 0, hearing)
 }
 
