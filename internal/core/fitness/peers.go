@@ -26,6 +26,16 @@ type Peer struct {
 // Lost reports whether the peer has been silent for so long that its claims are void.
 func (p Peer) Lost() bool { return p.Silent >= timing.PeerUnfit }
 
+// FailingOver reports whether some peer has just fallen silent, so that its groups and stations are still finding other nodes.
+func (a *Assessment) FailingOver() bool {
+	for _, p := range a.Peers {
+		if p.Silent > 0 && !p.Lost() {
+			return true
+		}
+	}
+	return false
+}
+
 // judgePeers returns a new map, so that an Assessment never changes.
 func judgePeers(was map[uint32]Peer, o *Observations, passed time.Duration) map[uint32]Peer {
 	peers := make(map[uint32]Peer, len(o.Peers))

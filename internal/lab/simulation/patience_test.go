@@ -61,3 +61,44 @@ func TestNoShortCutDelaysAnElectionBeyondAllPatience(t *testing.T) {
 		}
 	})
 }
+
+// What the old connection still held arrives first, and new connections only once both directions work.
+func TestAFailoverIsAsQuickSoonAfterAnOutageThatEndsByHalves(t *testing.T) {
+	scenario(t, 200, func(s *shape) { threeNodes(s); s.usualSync = ms }, func(c *cluster) {
+		leader := c.leader()
+		c.isolate(leader, true, true)
+		c.wait(2900 * ms)
+		clear(c.cut)
+		c.isolate(leader, true, false)
+		c.wait(700 * ms)
+		clear(c.cut)
+		c.isolate(c.leader(), true, true)
+		c.wait(timing.Alive + 400*ms)
+		if id := c.replicaOn(c.other(leader), 0).GetLeader(); id == 0 || id == leader.id {
+			c.fail("the shard has no new leader")
+		}
+		clear(c.cut)
+	})
+}
+
+// Reports that have waited out a failover must not wait for a handover too.
+func TestNoShardIsHandedOverDuringAFailover(t *testing.T) {
+	scenario(t, 200, func(s *shape) { s.nodes, s.size, s.shards, s.usualSync = 5, 5, 10, ms }, func(c *cluster) {
+		nodes := c.active()
+		back, lost, witness := nodes[0], nodes[1], nodes[2]
+		back.kill()
+		c.wait(2 * timing.PeerUnfit)
+		back.start()
+		c.await("its return", patience, back.ready)
+		c.isolate(lost, true, true) // just before the others would hand it its share
+		c.wait(timing.Alive + 2*timing.Watch)
+		before := c.statusOf(witness).GetReplicas()
+		c.wait(time.Second)
+		for _, was := range before {
+			if now := c.replicaOn(witness, was.Group); was.Leader != 0 && was.Leader != lost.id && now.Leader != was.Leader {
+				c.fail("group %d has gone from node %d to node %d", was.Group, was.Leader, now.Leader)
+			}
+		}
+		clear(c.cut)
+	})
+}

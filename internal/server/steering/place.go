@@ -176,6 +176,8 @@ func (p *Placer) keepsLeading(group int, ledSince time.Duration) bool {
 		return false
 	case now-ledSince < timing.LeadAtLeast:
 		return true // nodes that disagree on who is fit would pass it back and forth
+	case p.Watcher.Assessment().FailingOver():
+		return true // reports that have waited out the failover would wait for this too
 	}
 	// On long round trips a handover stops the shard for seconds, and for longer beside
 	// a node that is catching up. So the groups wait for calm, and then go in turn.
