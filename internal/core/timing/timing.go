@@ -48,8 +48,10 @@ const (
 	Lease = 400 * time.Millisecond
 	// Election is how long a ballot has, before another is begun.
 	Election = 600 * time.Millisecond
-	// Abdicate is a majority's silence at which a leader steps down.
+	// Abdicate is a majority's silence at which a leader steps down. Among five it waits
+	// only for Deserted if a majority has fallen silent together, which is no run of lost packets.
 	Abdicate = 800 * time.Millisecond
+	Deserted = 450 * time.Millisecond
 	// DiskLagging is the wait for one write, and DiskStalled for any sync, that earns the name.
 	DiskLagging = 200 * time.Millisecond
 	DiskStalled = 2 * time.Second

@@ -63,6 +63,7 @@ const (
 	missedAfter      = ticks((timing.Alive - timing.Heartbeat) / TickInterval)
 	electionAfter    = ticks(timing.Election / TickInterval)
 	abdicateAfter    = ticks(timing.Abdicate / TickInterval)
+	desertedAfter    = ticks(timing.Deserted / TickInterval)
 	patientFor       = ticks(timing.Patience / TickInterval)
 	laggingAfter     = ticks(timing.DiskLagging / TickInterval)
 	stalledAfter     = ticks(timing.DiskStalled / TickInterval)
@@ -75,6 +76,7 @@ const (
 
 const (
 	maxAppendBytes   = 256 << 10
+	bulkBytes        = 16 << 10 // an append that is not worth repeating on a guess
 	maxInflightBytes = 2 << 20
 	maxInflight      = 256
 	maxBacklogBytes  = 16 << 20 // of uncommitted entries, and of unsynced ones

@@ -25,16 +25,13 @@ type election struct {
 	gaveWay uint64
 	// outranked are those that have asked for a pre-vote with a log that cannot win this replica's.
 	outranked []NodeID
-	// early is the last pre-vote that was ignored for the leader's sake.
-	early earlyRequest
 }
 
 func (e *election) outranks() bool { return len(e.outranked) > 0 }
 
-// earlyRequest comes from a voter that may only have missed the leader a moment sooner.
+// earlyRequest is a pre-vote that was ignored for the leader's sake. Its sender may only have missed the leader a moment sooner.
 type earlyRequest struct {
-	from NodeID
-	at   ticks
+	at ticks
 	Message
 }
 
@@ -70,16 +67,23 @@ func (c *Core) missed(node NodeID, since, timeout ticks) bool {
 	return silence >= timeout && (silence >= patientFor || c.env.Lost(node))
 }
 
-// leaderLost ends the wait for a leader, and answers a voter that gave up on it first.
+// leaderLost ends the wait for a leader, and answers the voters that gave up on it first.
 func (c *Core) leaderLost(cause Cause) {
 	c.cause = cause
 	_ = c.stir().ForgetLeader() // cannot fail
 	c.drain()
 	c.campaignAt = c.now
-	early := c.early
-	if c.early = (earlyRequest{}); early.from != 0 && c.now-early.at < helloEvery && early.Boot == c.peer(early.from).boot {
-		c.onVoteRequest(early.from, &early.Message)
-		c.drain()
+	lately := ticks(helloEvery)
+	if !c.members.Small() { // each round waits for more turns
+		lately = electionAfter
+	}
+	for _, id := range c.known() {
+		p := c.peer(id)
+		early := p.early
+		if p.early = nil; early != nil && c.now-early.at < lately && early.Boot == p.boot {
+			c.onVoteRequest(id, &early.Message)
+			c.drain()
+		}
 	}
 	c.maybeCampaign()
 }
@@ -87,7 +91,7 @@ func (c *Core) leaderLost(cause Cause) {
 func (c *Core) maybeCampaign() {
 	// A vote may be waiting for the disk, and a new round would only undo it.
 	busy := c.receiving || c.replaysFirst() || c.promising() || c.stalled()
-	if c.leader != 0 || busy || !c.members.Votes(c.opts.ID) || c.now < c.campaignAt+c.rankDelay() || c.stranded() {
+	if c.leader != 0 || busy || !c.members.Votes(c.opts.ID) || c.now < c.campaignAt+c.rankDelay() || c.stranded() || c.outnumbered() {
 		return
 	}
 	c.campaignAt = c.now + c.jitter(2)
@@ -135,6 +139,11 @@ func (c *Core) keepsTurn(id NodeID) bool {
 	return c.members.Small() || !c.env.Lost(id) && !slices.Contains(c.outranked, id)
 }
 
+// outnumbered says that the node has lost most of five voters. If they still heard this replica ask, they might give way to it.
+func (c *Core) outnumbered() bool {
+	return !c.members.Small() && !c.members.Majority(func(id NodeID) bool { return id == c.opts.ID || !c.env.Lost(id) })
+}
+
 // stranded says whether this is the restarted sole voter of a group that should
 // have more. Its disk may be older than what it told the others, and no vote
 // would show that, so it leads only in a new lineage.
@@ -170,7 +179,7 @@ func (c *Core) onVoteRequest(from NodeID, m *Message) {
 	}
 	if m.Kind == PreVote {
 		if c.role == raft.StateLeader || c.leader != 0 && c.leader != from {
-			c.early = earlyRequest{from, c.now, *m}
+			c.peer(from).early = &earlyRequest{c.now, *m}
 			return
 		}
 		if c.role == raft.StateCandidate && c.now < c.campaignAt { // its votes may be on their way, and this would end its term

@@ -28,6 +28,8 @@ type peer struct {
 	termInDoubt uint64
 	// streaming says that a snapshot is on its way to it.
 	streaming bool
+	// probedAfter is the entry before the last ones that were sent to it in bulk.
+	probedAfter EntryID
 
 	// last, config, commit, led and lends come from its latest Hello, at greeted.
 	greeted      ticks
@@ -41,6 +43,7 @@ type peer struct {
 
 	// candidacy is the end of the log with which it last asked for a vote.
 	candidacy EntryID
+	early     *earlyRequest
 	// rivalFor is the last term for which it was granted a pre-vote.
 	rivalFor uint64
 

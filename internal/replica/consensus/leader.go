@@ -43,7 +43,7 @@ func (c *Core) tickLeader(heartbeat bool) {
 		c.committedAt = c.now
 	}
 	c.commits[c.now%ticks(len(c.commits))], c.ends[c.now%ticks(len(c.ends))] = c.commit, c.log.lastIndex()
-	if !c.members.Majority(c.answering) {
+	if !c.members.Majority(c.answering) || c.deserted() {
 		c.explain(majoritySilent)
 		c.restartRaft()
 		c.helloAll() // followers that can still hear this need not wait
@@ -112,6 +112,15 @@ func (c *Core) answering(id NodeID) bool {
 	return id == c.opts.ID || !c.missed(id, since, timeout) && !c.outOfReach(id)
 }
 
+// deserted says that a majority of five has fallen silent together. They could elect another leader,
+// but if this one has only gone deaf, its heartbeats keep them from it.
+func (c *Core) deserted() bool {
+	return !c.members.Small() && c.members.Majority(func(id NodeID) bool {
+		since := max(c.peer(id).answered, c.ledSince)
+		return id != c.opts.ID && since-c.quickAt < second && c.now-since < abdicateAfter && c.missed(id, since, desertedAfter)
+	})
+}
+
 // confirming is answering with no allowance for slow commits or late nodes. The others may have elected
 // another by now, so a leader that still waits for them must not keep its consumers waiting too.
 func (c *Core) confirming(id NodeID) bool {
@@ -165,7 +174,7 @@ func (c *Core) govern() {
 	case c.role != raft.StateLeader:
 	case c.successor != 0:
 		c.handOver()
-	case c.mustFence():
+	case c.mustFence() && !c.servesFirst():
 		c.beginHandover(c.opts.ID)
 	case c.relief() != 0:
 		c.beginHandover(c.relief())
@@ -192,6 +201,15 @@ func (c *Core) mustFence() bool {
 		return id != c.opts.ID && here && c.peer(id).trust == quorum.Suspect && c.peer(id).boot != c.peer(id).fence
 	})
 	return restarted != 0 && (c.members.Elects(c.present) || !c.members.Majority(c.working) && c.members.Elects(c.reachable))
+}
+
+// servesFirst puts that election off until this one's backlog is through, if the group can do without the member meanwhile.
+// Among five, two members may return a moment apart, and reports would wait out both elections.
+func (c *Core) servesFirst() bool {
+	return !c.members.Small() && c.now-c.ledSince < second && c.members.Majority(func(id NodeID) bool {
+		trust, here := c.present(id)
+		return here && trust == quorum.Trusted
+	})
 }
 
 // usable says whether another voter could take over at once.

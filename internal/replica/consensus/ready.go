@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"fernmoor.example/reweave/internal/core/quorum"
 )
@@ -137,8 +138,20 @@ func (c *Core) forward(r *pb.Message) {
 		c.tellOfThird(to, &m)
 	case m.Kind == Append && len(m.Entries) == 0 && c.mute:
 		return
+	case m.Kind == Append && payloadBytes(m.Entries) > bulkBytes && c.repeatsProbe(to, m.Log):
+		m.Entries = nil
 	}
 	c.send(to, m)
+}
+
+// repeatsProbe notes that entries go to a peer. Until it has answered a probe, Raft sends the same ones with every heartbeat.
+// On a new connection those copies would hold up all else for seconds. An empty probe gets an answer too, if the first was lost.
+// But no answer for an empty log counts: see onFollowerReply.
+func (c *Core) repeatsProbe(to NodeID, after EntryID) bool {
+	p := c.peer(to)
+	again := p.probedAfter == after
+	p.probedAfter = after
+	return again && after.Index > 0 && c.progress(to).State == tracker.StateProbe
 }
 
 func (c *Core) store(m *pb.Message, promised bool) {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -119,5 +120,72 @@ func TestAmongFiveALongRoundTripSplitsNoVote(t *testing.T) {
 		if now := w.leader().status().Term; now != term+1 {
 			w.fail("it took %d terms", now-term)
 		}
+	})
+}
+
+// A site of two nodes is lost with the leader in it, so the election needs every survivor.
+func TestAmongFiveALostSiteIsSoonReplaced(t *testing.T) {
+	cutting := func(in, out bool) func(w *world, inside, outside *node) {
+		return func(w *world, inside, outside *node) {
+			w.cut[outside.id][inside.id], w.cut[inside.id][outside.id] = in, out
+		}
+	}
+	for _, c := range []struct {
+		name   string
+		median time.Duration
+		cut    func(w *world, inside, outside *node)
+		// lastLate has one survivor hear the site for so much longer.
+		lastLate time.Duration
+	}{
+		{"cut off", 850 * ms, cutting(true, true), 0},
+		{"mute", 850 * ms, cutting(false, true), 0},
+		{"deaf", 950 * ms, cutting(true, false), 0},
+		{"missed late by one", 1250 * ms, cutting(true, true), 400 * ms},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			var mu sync.Mutex
+			var waits []time.Duration
+			amongFive(t, func(w *world, n []*node) {
+				w.weather.latency = 80 * ms
+				w.wait(2*time.Second + w.upTo(100*ms))
+				leader := w.leader()
+				n = slices.DeleteFunc(n, func(each *node) bool { return each == leader })
+				w.place(leader.id, quintet...)
+				w.heir = n[w.IntN(len(n))].id
+				w.wait(200 * ms)
+				survivors, delays := n[1:], []time.Duration{0, 0, c.lastLate}
+				for i, outside := range survivors {
+					w.after(delays[i], func() { c.cut(w, leader, outside); c.cut(w, n[0], outside) })
+				}
+				began := w.now
+				w.await("a new leader", c.median+700*ms, func() bool {
+					return slices.ContainsFunc(survivors, func(each *node) bool { return each.life.leading })
+				})
+				mu.Lock()
+				defer mu.Unlock()
+				waits = append(waits, w.now-began)
+			})
+			if slices.Sort(waits); len(waits) > 0 && waits[len(waits)/2] > c.median {
+				t.Errorf("a new leader took %v", waits)
+			}
+		})
+	}
+}
+
+func TestAmongFiveTheLeaderServesBetweenTheElectionsForTwoReturns(t *testing.T) {
+	amongFive(t, func(w *world, n []*node) {
+		w.weather.latency = 80 * ms
+		leader := w.leader()
+		n = slices.DeleteFunc(n, func(each *node) bool { return each == leader })
+		n[0].crash()
+		n[1].crash()
+		w.wait(3 * time.Second)
+		n[0].start()
+		w.await("an election", time.Second, func() bool { return !leader.life.leading })
+		n[1].start()
+		w.awaitAck(450 * ms)
+		w.await("its leader", time.Second, func() bool { return leader.life.leading })
+		w.awaitAck(200 * ms)
+		w.settle()
 	})
 }
