@@ -47,4 +47,4 @@ A station also dials another zone when its silent node shares one with its stand
 
 ## What is left
 
-A cut in one direction at 80 ms is close to 2 s, and passes that on a busy machine. If two nodes fall silent and are not in one named zone, a station may have its standby on the second, and then waits for about 2 s.
+The wrong guess above was right for other runs: [nine causes of slow failovers](bugs/slow-failover-across-sites.md) were traced and mended later. If two nodes fall silent and are not in one named zone, a station may have its standby on the second, and then waits for about 2 s.
