@@ -40,7 +40,7 @@ type syncFlags struct {
 	ConfirmKeys []string      `placeholder:"APPLICATION/DEVICE" help:"Store only these devices, even if just one of their two keys has changed, and exit."`
 	Rate        int           `default:"1000" help:"The most devices a second to ask about in a round."`
 	Every       time.Duration `default:"1h" help:"Time from the start of one round to the next."`
-	State       string        `type:"path" placeholder:"FILE" help:"Where to keep a round's place through a restart. Default: reweave-sync-ID.json, with an id for these arguments."`
+	State       string        `type:"path" placeholder:"FILE" help:"Where to keep a round's place through a restart. Joins that wait for the cluster are saved beside it. Default: reweave-sync-ID.json, with an id for these arguments."`
 	Cleartext   bool          `help:"Allow http:// to another machine. The API key and every session key then cross the network unencrypted."`
 	cli.Probe
 	tlsFlags
@@ -60,7 +60,7 @@ func (f *syncFlags) prepare() (config metersync.Config, apiKey string, err error
 	case f.Every <= 0:
 		return config, "", errors.New("--every must be above 0")
 	}
-	config = metersync.Config{Applications: f.Applications, Rate: f.Rate, Every: f.Every, Log: slog.Default()}
+	config = metersync.Config{Applications: f.Applications, Rate: f.Rate, Every: f.Every, APIKey: apiKey, Log: slog.Default()}
 	config.Defaults, err = f.ruled()
 	config.Defaults.NoAppSKey, config.Defaults.AppSKeySince = f.NoAppSKey, f.since()
 	if err == nil && len(f.ConfirmKeys) == 0 { // which makes no round, and may run beside a sync that does

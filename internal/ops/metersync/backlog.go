@@ -20,6 +20,8 @@ type backlog struct {
 	held   map[deviceName]answer
 	queue  []queued
 	filled chan struct{} // has a value if the queue may have grown
+	// unstored, if set, hears of each answer that is queued.
+	unstored *unstored
 }
 
 // deviceName is a Device that can be compared.
@@ -85,7 +87,19 @@ func (b *backlog) enqueueHeld(name deviceName) {
 	}
 }
 
+// resume queues some answers of an earlier run.
+func (b *backlog) resume(answers []answer) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, a := range answers {
+		b.enqueue(queued{answer: a})
+	}
+}
+
 func (b *backlog) enqueue(q queued) {
+	if b.unstored != nil {
+		b.unstored.add(q.answer)
+	}
 	b.queue = append(b.queue, q)
 	select {
 	case b.filled <- struct{}{}:

@@ -3,10 +3,13 @@
 package metersync_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -182,6 +185,46 @@ func TestJoinsInAnOutageLoseNoReadingsOfADeviceThatWasJustEnabled(t *testing.T) 
 	}
 	for _, delivered := range waits {
 		delivered()
+	}
+}
+
+func TestSessionsThatCameAndWentInAnOutageOutlastARestartOfSync(t *testing.T) {
+	for _, killed := range []bool{false, true} {
+		t.Run(fmt.Sprint("killed ", killed), func(t *testing.T) {
+			s := newSite(t, newChirpStack, 1)
+			s.collectReadings()
+			first := s.sync()
+			s.awaitRounds(first, 1)
+			waits := []func(){s.send(meter{}, 2, 0), s.send(meter{}, 3, 0), s.send(meter{}, 4, 0)}
+			for _, n := range s.Nodes() {
+				n.Kill()
+			}
+			server, file := s.server.(*chirpStack), s.argv[slices.Index(s.argv, "--state")+1]+".joins"
+			saved := func() int { text, _ := os.ReadFile(file); return bytes.Count(text, []byte("\n")) }
+			for range 3 {
+				given := server.activations.Load()
+				s.server.announce(s.server.join(0))
+				await.Until(t, "the question", func() bool { return server.activations.Load() > given })
+			}
+			if killed {
+				await.Until(t, "the saved joins", func() bool { return saved() >= 2 })
+				first.Kill()
+			} else {
+				check(first.Stop(t.Context()))
+			}
+			second := s.sync()
+			for _, n := range s.Nodes() {
+				check(n.Start())
+			}
+			for _, delivered := range waits {
+				delivered()
+			}
+			s.awaitRounds(second, 1)
+			if state := s.sessionOf(meter{}, 4).GetState(); state != api.SessionState_SESSION_STATE_CURRENT {
+				t.Errorf("the last session is %v", state)
+			}
+			await.Until(t, "the file's end", func() bool { return saved() == 0 })
+		})
 	}
 }
 

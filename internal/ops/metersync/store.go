@@ -18,11 +18,20 @@ import (
 func (s *Syncer) storeAnswers(ctx context.Context) error {
 	for {
 		answers, err := s.backlog.next(ctx)
-		if err == nil {
-			err = s.store(ctx, answers[0].errand, answers)
-		}
 		if err != nil {
 			return err
+		}
+		joins := 0
+		for _, a := range answers {
+			if isJoin(a) {
+				joins++
+			}
+		}
+		if err := s.store(ctx, answers[0].errand, answers); err != nil {
+			return err
+		}
+		if s.backlog.unstored != nil {
+			s.backlog.unstored.drop(joins)
 		}
 	}
 }

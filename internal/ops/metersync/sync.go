@@ -34,6 +34,8 @@ type Config struct {
 	Registry     Registry
 	Defaults     meterlist.Defaults
 	Bookmark     *Bookmark
+	// APIKey is the server's. It seals the joins that are saved beside the Bookmark.
+	APIKey string
 	// Rate is how many devices a second a round asks about, at most.
 	Rate int
 	// Every is the time from the start of one round to the next, if no event may have been missed.
@@ -89,9 +91,18 @@ func (s *Syncer) Run(ctx context.Context) error {
 	if err := s.checkApplications(ctx); err != nil {
 		return err
 	}
-	err := s.whileStoring(ctx, s.watch, s.followJoins, s.goRound)
+	u, err := s.resumeJoins(ctx)
+	if err != nil {
+		return err
+	}
+	s.backlog.unstored = u
+	failed := func(err error) { s.warn("a restart would lose the joins that wait for the cluster", "error", err) }
+	err = s.whileStoring(ctx, s.watch, s.followJoins, s.goRound, func(ctx context.Context) error { return u.keep(ctx, failed) })
+	if err := u.save(time.Now()); err != nil {
+		failed(err)
+	}
 	if left := s.joins.count.Load(); left > 0 {
-		s.Log.Warn("some joins are not stored: the next round mends that, unless their devices have joined again", "joins", left)
+		s.Log.Warn("some joins are not stored: the next start mends that, if it has the same state file and API key", "joins", left)
 	}
 	return err
 }
@@ -116,6 +127,10 @@ func (s *Syncer) whileStoring(ctx context.Context, tasks ...func(context.Context
 // Once makes one round, and fails if it left out a device that it should have stored.
 func (s *Syncer) Once(ctx context.Context) error {
 	if err := s.checkApplications(ctx); err != nil {
+		return err
+	}
+	// They must not come after the round's sessions. The file stays as it is, since it may be that of a sync which is running.
+	if _, err := s.resumeJoins(ctx); err != nil {
 		return err
 	}
 	return s.whileStoring(ctx, func(ctx context.Context) error {
