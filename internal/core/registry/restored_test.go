@@ -10,6 +10,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -274,4 +275,28 @@ func TestAShutClusterKnowsWhichSessionsHaveBeenPutAgain(t *testing.T) {
 		store(joined(3, 2))
 		expect("in the end", 0)
 	})
+}
+
+func TestASessionThatABackupHasTornIsPutAsANewOne(t *testing.T) {
+	for _, pending := range []bool{false, true} {
+		withEachFailure(t, func(d *depot) {
+			old, torn := lean(1, 1, 1), with(lean(2, 2, 2), &api.Meter{Pending: pending})
+			d.enabled(old)
+			d.enabled(torn)
+			delivered, sendDelivered := d.hearLater(torn)
+			sendDelivered()
+			refs := []*control.SessionRef{record.RefOf(torn)}
+			if err := d.g.unlist(t.Context(), refs); err != nil { // its home was copied before the put
+				t.Fatal(err)
+			}
+			shard.Restoring{State: d.states[d.g.shardOf(torn.DevAddr)]}.End(refs)
+			d.restoreWith(nil)
+			waiting := d.send(torn)
+			if r := d.enabled(torn); r.Superseded > 0 {
+				t.Fatalf("pending is %t, and the import gave %v", pending, r)
+			}
+			sendDelivered()
+			d.expect("after the import", delivered, waiting, d.send(torn))
+		})
+	}
 }

@@ -105,10 +105,15 @@ func refTo(m record.Session) *control.SessionRef {
 	return &control.SessionRef{DevEui: m.EUI(), DevAddr: uint32(m.Addr()), ShortId: record.ShortID(m.ID())}
 }
 
-// End ends sessions, as the removal of their meters does.
+// End ends sessions whose puts a backup has torn. Their rows then only close counters, as if those puts had come after it.
 func (s Restoring) End(refs []*control.SessionRef) {
 	if len(refs) > 0 {
 		s.lifecycle.execute(&control.Command{Op: &control.Command_End{End: &control.SessionRefs{Refs: refs}}})
+	}
+	for _, ref := range refs {
+		if r, stored := s.sessions.LookUp(ref); stored {
+			sessions.RecoveryOf(s.sessions).Unput(r)
+		}
 	}
 }
 

@@ -28,6 +28,15 @@ func RecoveryOf(s *Store) Recovery { return Recovery{s} }
 // Consult gives a Store its shard's Witness.
 func (s Recovery) Consult(w Witness) { s.witness = w }
 
+// Unput leaves an ended session's row with no settings, and no sign of a removal, which would keep it from returning beside a live one.
+func (s Recovery) Unput(r table.Row) {
+	m := s.edit(r)
+	le.PutUint64(m[freeAt:], 0)
+	clear(m[record.AppSKeyAt : rememberedAt+1])
+	m.Configure(frame.Plain, record.Usual{})
+	m.SetKind(0)
+}
+
 // WitnessedKey returns the AppSKey with which the lost cluster decrypted a frame. If the session does not have that key, it
 // may have been a mistake, or right for a while. The result is then a stand-in, and the frame comes as ciphertext.
 func (v *View) WitnessedKey(r table.Row, fcnt uint32) (appKey frame.Key, witnessed bool) {
