@@ -8,7 +8,8 @@
 
 **The fix.** `restore` begins the hold in a sealed shard that has unconfirmed readings. It is part of the first state, so no log's rule changes.
 
-**What remains.** An accepted loss still begins no hold in a sealed shard. That needs a new rule of the log.
+**After an accepted loss.** A test on real processes showed the same there. From level 6 on, a sealed shard's leader also proposes the entry of a fork. That moves no offset, and only begins the hold. The shard notes the fork's base, so that it does so once for each loss.
+The tests are `TestAShardThatWasSplitHoldsItsReadingsAfterAnAcceptedLoss` and `TestAConsumerThatALossHasTakenGetsTheReadingsFromBeforeASplit`.
 
 **The cost.** Those readings are kept for up to an hour longer.
 

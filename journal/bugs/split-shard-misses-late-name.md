@@ -8,8 +8,6 @@
 
 **The fix.** From level 6 on, `restore` notes where a sealed shard's hold begins, and the count starts there. A shard that was sealed at an earlier level may have stayed at it, and then notes nothing.
 
-**What remains.** By a reading of the code, an accepted loss still begins no hold in a sealed shard.
-
 **The cost.** Eight bytes in such a shard's head.
 
 **The test.** `TestANameThatComesAfterASplitShardsHoldIsToldWhatItMissed`.

@@ -80,7 +80,7 @@ const (
 	Corrections       Rule = Sixth // a list can lower a counter, reach a replaced session, replace a full table of kinds, and leave an AppSKey out
 	WitnessedFrames   Rule = Sixth // a frame that a station sends again is treated as a store shows that the lost cluster did
 	Reimports         Rule = Sixth // a shard knows which sessions have been put since a restore or an accepted loss
-	SealedHolds       Rule = Sixth // a sealed shard that was restored can say what a lost name has missed
+	SealedHolds       Rule = Sixth // a sealed shard holds its readings after a loss, and can say what a lost name has missed
 	RoomForNewRanges  Rule = Sixth // the kept frames are counted by their address ranges
 	LeapsAwaitRenewal Rule = Sixth // no frame that waits for the operator expires in a leap of the clock
 	StoredSecondLooks Rule = Sixth // a shard has the addresses to try again once a station is no longer shut out

@@ -27,10 +27,34 @@ func (p *parts) addFork(base, readings, verdicts uint64) {
 }
 
 func (l *lifecycle) forkAfterLoss(base uint64) {
+	if l.sealed() && l.level.Has(levels.SealedHolds) { // its feeds have lost nothing, and readers have been told that their ends are for good
+		if l.awaitsSealedHold(base) {
+			l.holdSealed()
+			l.firstHold.base = base
+		}
+		return
+	}
 	before := len(l.readingForks)
 	if l.fork(base); len(l.readingForks) > before {
 		l.holdForLostConsumers()
 		holdWhileShut(l.parts)
+	}
+}
+
+// AwaitsSealedHold reports whether a sealed shard has yet to hear of the loss with some base. A fork there only begins a hold.
+func AwaitsSealedHold(s *State, base uint64) bool { return s.awaitsSealedHold(base) }
+
+func (p *parts) awaitsSealedHold(base uint64) bool {
+	return p.level.Has(levels.SealedHolds) && base > max(p.readingForks.Last().Base, p.firstHold.base)
+}
+
+// holdSealed is holdForLostConsumers for a shard that has no fork to show its loss.
+func (p *parts) holdSealed() {
+	if !p.firstHold.begun && p.level.Has(levels.SealedHolds) {
+		p.firstHold = firstHold{begun: true, from: p.consumers.Needed()}
+	}
+	if p.level.Has(levels.ShutRecoveries) && p.consumers.Needed() < p.totals.Readings() {
+		p.consumers.BeginHold(p.consumers.Needed())
 	}
 }
 
@@ -61,20 +85,29 @@ func (l *lifecycle) missedBefore(start uint64) uint64 {
 	return start - from
 }
 
-// firstHold is where a restore first held the readings of a sealed shard, which has no fork to say what a lost name was owed.
+// firstHold is where a restore or a loss first held the readings of a sealed shard, which has no fork to say what a lost name was owed.
 type firstHold struct {
 	begun bool
 	from  uint64
+	// base is that of the last fork that it has been asked for, or 0.
+	base uint64
 }
 
 func (h *firstHold) appendHead(head []byte) []byte {
 	if !h.begun {
 		return head
 	}
-	return codec.AppendWords(head, h.from)
+	if head = codec.AppendWords(head, h.from); h.base != 0 {
+		head = codec.AppendWords(head, h.base)
+	}
+	return head
 }
 
-func (h *firstHold) readHead(c *codec.Cursor) { *h = firstHold{true, c.U64()} }
+func (h *firstHold) readHead(c *codec.Cursor) {
+	if *h = (firstHold{begun: true, from: c.U64()}); len(c.Data) > 0 {
+		h.base = c.U64()
+	}
+}
 
 // HoldOf returns what a shard keeps for the consumers that a loss may have taken.
 func HoldOf(s *State) consumers.Hold { return s.consumers.Hold() }

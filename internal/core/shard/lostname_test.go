@@ -88,3 +88,31 @@ func TestANameThatComesAfterASplitShardsHoldIsToldWhatItMissed(t *testing.T) {
 		t.Errorf("it is told of %d of 3 readings", got.Missed)
 	}
 }
+
+func TestAShardThatWasSplitHoldsItsReadingsAfterAnAcceptedLoss(t *testing.T) {
+	for _, ended := range []bool{false, true} {
+		r, m, base := newRig(t), newMeter(1, frame.Lean, 0), numbering.Base(1, 7)
+		r.put(m)
+		r.ask(&control.Command{Op: &control.Command_Register{Register: "first"}})
+		r.send(m, 1, 2, 3)
+		r.halve()
+		r.elect()
+		r.applyEntry(r.leader.Fork(base))
+		r.state.consumers.Confirm(&control.Position{Name: "first", Offset: 3})
+		owed, missed := uint64(3), uint64(0)
+		if ended {
+			r.endHold()
+			owed, missed = 0, 3
+		}
+		var read firstHold
+		if read.readHead(&codec.Cursor{Data: r.state.firstHold.appendHead(nil)}); read != r.state.firstHold || AwaitsSealedHold(r.state, base) {
+			t.Errorf("the next leader would begin the hold again: %v", read)
+		}
+		if got := r.ask(&control.Command{Op: &control.Command_GetConsumer{GetConsumer: "lost"}}); got.Missed != missed {
+			t.Errorf("the name is told of %d missed readings, and not of %d", got.Missed, missed)
+		}
+		if got := r.ask(&control.Command{Op: &control.Command_Register{Register: "lost"}}); got.End != 3 || got.End-got.Confirmed != owed {
+			t.Errorf("the name stands at %v, and should be owed %d readings", got, owed)
+		}
+	}
+}

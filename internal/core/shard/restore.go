@@ -51,12 +51,8 @@ func (s *State) Reopen() (end uint64) {
 	if s.level.Has(levels.LostHistories) {
 		s.consumers.NoteRestore()
 	}
-	// A live shard begins its hold as it forks, which a sealed one never does.
-	if s.sealed() && s.level.Has(levels.ShutRecoveries) && s.consumers.Needed() < s.totals.Readings() {
-		if !s.firstHold.begun && s.level.Has(levels.SealedHolds) {
-			s.firstHold = firstHold{true, s.consumers.Needed()}
-		}
-		s.consumers.BeginHold(s.consumers.Needed())
+	if s.sealed() { // a live shard begins its hold as it forks, and a sealed one does so only from the sixth level on
+		s.holdSealed()
 	}
 	return end
 }

@@ -180,6 +180,7 @@ func (s *Shard) Lead() {
 	s.term = &term{env: env, number: s.number, group: s.Replica, leader: leading, riders: &s.riders, inquire: s.newInquirer().inquire}
 	s.term.gather = func(round *retry.Round) { env.Process.Go(func() { s.gatherKept(index, round) }) }
 	s.term.sealed = func() bool { return s.state.Children() != nil }
+	s.term.awaitsHold = func(base uint64) bool { return shard.AwaitsSealedHold(s.state, base) }
 	s.term.noteWait = s.waitNoter()
 	s.term.begin()
 	s.SecondPass.count()

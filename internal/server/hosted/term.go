@@ -39,6 +39,8 @@ type term struct {
 	riders *riders
 	gather func(*retry.Round)
 	sealed func() bool
+	// awaitsHold is for a sealed shard, and the base of its last loss.
+	awaitsHold func(base uint64) bool
 	// noteWait takes a wait that has just ended, by the shard's clock.
 	noteWait func(time.Duration)
 	// inquire brings a request back later, with what the archive has for it.
@@ -274,10 +276,11 @@ func (t *term) takeRiders() {
 // not forked since, they do so before anything else is stored. Every leader
 // checks, because the first one's entry may not have been committed.
 func (t *term) proposeFork() {
-	if t.sealed() { // its feeds have lost nothing, and readers have been told that their ends are for good
+	base := t.env.baseOf(t.number, t.group.Status().Lineage)
+	if t.sealed() && !t.awaitsHold(base) {
 		return
 	}
-	if entry := t.leader.Fork(t.env.baseOf(t.number, t.group.Status().Lineage)); entry != nil {
+	if entry := t.leader.Fork(base); entry != nil {
 		t.unsent, t.sentAt = append(t.unsent, entry), append(t.sentAt, t.env.Process.Now())
 	}
 }
