@@ -1,0 +1,12 @@
+# A forwarder that is stopping for one gateway's queue holds up every other gateway's readings
+
+**Found** by a tester, which was a model. Release 0.6 has no such queue, and passes the script.
+
+**How it showed.** One gateway heard 4,000 readings in 8 s, and the active `forward network-server --standby` then got SIGTERM. Its stop took 26 s, while its standby waited.
+Another gateway's live readings waited for up to 33 s, and about 350 of them were late and stayed in doubt. After SIGKILL none was late. A full queue of 65,536 readings should take 11 minutes.
+
+**Promise.** docs/forward.md: readings are set aside so that they hold up no others, and SIGTERM puts in doubt only those that the target had not answered and the unsent ones before them.
+
+**Cause.** `Subscriber.Run` ends its last round, and `finishQueue` then sends the queue while no shard is read. `Post.vacate` comes only afterwards, so no standby takes over. A successor that is started without `--standby` does, but the queue is then left unsent.
+
+**Script.** `experiments/finds/testdata/clients4/stop-for-a-queue-stalls-all-forwarding`.
