@@ -10,4 +10,4 @@
 
 **Fix.** Unless a restored cluster is still shut, an erasure with a time covers only what was heard by then. It stands beside any earlier erasure of the meter, and so never covers less. Below level 6 it is refused. [The design](../dated-erasures.md) has the costs.
 
-**Tests.** `registry.TestTheModelOfErasureHoldsInTheStoriesThatBrokeIt`, which has its story, and `admin.TestARepeatedErasureSparesWhatIsLaterUnlessARestoredClusterIsShut`. The tester's script is `TestFinds/late-repeat-erases-later-readings` in `experiments/finds`.
+**Tests.** `registry.TestTheModelOfErasureHoldsInTheStoriesThatBrokeIt`, which has its story, and `admin.TestARepeatedErasureSparesWhatIsLater`. The tester's script is `TestFinds/late-repeat-erases-later-readings` in `experiments/finds`.

@@ -10,4 +10,6 @@ It is rare, since the erasure, the import and the reading must all come before t
 
 **The cause.** `settleErasure` in `internal/server/admin/repeated.go` gives `sparesLater` as false while a restored cluster is shut. It assumes that such a cluster has nothing from after the erasure, but a backup's time is its start, and each shard is copied later.
 
-**Test.** The script of this name.
+**The fix.** At level 6 a repeated erasure spares what was heard after its time, whether or not the cluster is shut. A shard of level 5 cannot, so make the upgrade final before you repeat erasures.
+
+**Test.** `TestARepeatedErasureSparesWhatIsLater`, and the script of this name.

@@ -44,8 +44,8 @@ func dateDisabling(r *api.RemoveMetersRequest, top *api.Topology) {
 	}
 }
 
-// settleErasure is settleTime for an erasure, which may also be repeated after an accepted loss. Unless a restored cluster is
-// still shut, its shards may have what a meter has sent since it returned, and the erasure must spare that.
+// settleErasure is settleTime for an erasure, which may also be repeated after an accepted loss. The shards may have what a meter has
+// sent since it returned, and the erasure must spare that. So may those of a cluster that is still shut, since a backup's time is that of its start.
 func settleErasure(r *api.RemoveMetersRequest, top *api.Topology, now time.Time) (sparesLater bool, _ error) {
 	_, restore := topology.Recall(top)
 	if r.AtUnixMs == 0 || len(top.Recoveries) == 0 {
@@ -53,8 +53,10 @@ func settleErasure(r *api.RemoveMetersRequest, top *api.Topology, now time.Time)
 	}
 	at, last := time.UnixMilli(r.AtUnixMs), top.Recoveries[len(top.Recoveries)-1]
 	if last.BackupUnix != 0 || r.KeepSettings {
-		if err := settleTime(r, top, now); err != nil || last == restore && !restore.Finished {
+		if err := settleTime(r, top, now); err != nil {
 			return false, err
+		} else if last == restore && !restore.Finished {
+			return r.AtUnixMs <= topology.HeardUntilMs(last) && topology.Has(top, levels.DatedErasures), nil
 		}
 	}
 	switch undone := r.AtUnixMs <= topology.HeardUntilMs(last); {

@@ -40,7 +40,7 @@ func TestARemovalHasATimeOnlyAfterARestore(t *testing.T) {
 	}
 }
 
-func TestARepeatedErasureSparesWhatIsLaterUnlessARestoredClusterIsShut(t *testing.T) {
+func TestARepeatedErasureSparesWhatIsLater(t *testing.T) {
 	now := time.Unix(1_800_000_000, 0)
 	after := func(level levels.Level, r *api.Recovery) *api.Topology {
 		r.BeganUnix = now.Add(-10 * time.Minute).Unix()
@@ -57,7 +57,9 @@ func TestARepeatedErasureSparesWhatIsLaterUnlessARestoredClusterIsShut(t *testin
 		spares, dated bool
 	}{
 		"with no loss":              {&api.Topology{}, lost, codes.InvalidArgument, false, true},
-		"while shut":                {after(levels.Fifth, restore(false)), lost, codes.OK, false, true},
+		"while shut":                {after(levels.Sixth, restore(false)), lost, codes.OK, true, true},
+		"now, while shut":           {after(levels.Sixth, restore(false)), 0, codes.OK, false, true},
+		"while shut, at level 5":    {after(levels.Fifth, restore(false)), lost, codes.OK, false, true},
 		"once open":                 {after(levels.Sixth, restore(true)), lost, codes.OK, true, true},
 		"once open, at level 5":     {after(levels.Fifth, restore(true)), lost, codes.FailedPrecondition, false, true},
 		"before the backup":         {after(levels.Sixth, restore(true)), 2 * time.Hour, codes.InvalidArgument, false, true},
