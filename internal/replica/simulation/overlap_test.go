@@ -35,7 +35,7 @@ func expectReusedOffset(t *testing.T, members []id, stage func(*world) (survivor
 			w.forfeit(survivors[0].status().Commit)
 			clear(w.leaders) // survivors that stay in their lineage may use the others' terms
 			w.heal()
-			w.wait(2 * time.Second)
+			w.wait(15 * time.Second) // or a damaged survivor would count on a sound one that it has lately heard
 			w.force(survivors[0])
 			w.await("the survivors to go on", verdictLimit, func() bool { s := survivors[0].status(); return s.Leader != 0 && s.Applied == s.LastIndex })
 			m := survivors[0].life.machine.(*forkingToy)
