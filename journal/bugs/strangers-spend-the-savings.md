@@ -58,6 +58,7 @@ No order ends it. The whole cap pays for about 33 searches a second of a million
 A leader now renews a frame at 60 hours if its search is still owed, the savings have been short for an hour, and a meter at its address is silent or unheard. The jump of a million behind 32 strangers then comes.
 Frames that will fail are renewed too, so the cap is the same. Renewing at every queued address made expiry depend on a leader's backlog, and failed two tests.
 
-It costs a rewrite of those frames, and their shallower searches again. It stops at a sixteenth of the room, and at an address where a meter has been erased. A flood can fill that, so the bug stays listed for it.
+It costs a rewrite of those frames, and their shallower searches again. It stops at a sixteenth of the room, and for a frame that may be from before an erasure at its address. A flood can fill that, so the bug stays listed for it.
+At first any erasure there stopped it for good. A larger part of the room was considered, but strangers' frames would then keep a new range's out. A shard that is shut renews none of these frames either.
 
 **Test.** `TestALoneFarFrameIsSavedUpForBehindStrangers` has the expected failure, for a shard with no room to renew in. Its jump of 30,000 is late without the half.

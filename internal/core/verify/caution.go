@@ -42,6 +42,9 @@ func (p *plainBuckets) cautionDue() caution {
 	return caution(math.Pow(p.opening*cautionBelow/max(p.risk[imported].level, micRisk), 3))
 }
 
+// FirstFramesMayWait reports whether the bucket for imported counters is so low that it may shut some station out.
+func (b *Budget) FirstFramesMayWait() bool { return b.plain.risk[imported].level < b.plain.opening*3/4 }
+
 // sitOut takes the imported ground from a frame's guesses, and reports true, if it is that frame's turn.
 func (p *plainBuckets) sitOut(c *caution, guesses []guess, contested grounds) bool {
 	const ground = grounds(1) << imported

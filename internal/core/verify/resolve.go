@@ -38,6 +38,7 @@ type Resolution struct {
 	Starved     bool     // some guesses could not be paid for, and are worth making later
 	SatOut      bool     // some plain frame was not believed for other frames' failures, whether it matches or not
 	ShutOut     bool     // in an Unprompted look, some plain frame's station could not afford its stake, whether it matches or not
+	FirstOwed   bool     // the budget could not judge some plain frame as a meter's first, whether it matches or not
 	Readmitted  bool     // a station was pardoned, and can afford such a stake
 }
 
@@ -372,7 +373,8 @@ func (s *Resolver) judgePlain() {
 		}
 		shutOut := s.Unprompted && p.isShutOut(s.now, f.Station, s.staked[i])
 		c := p.cautionFor(f.Station, shutOut && len(guesses) > 0 && guesses[0].onAppeal)
-		s.result.SatOut = p.sitOut(c, guesses, contested) || s.result.SatOut
+		owed, satOut := s.staked[i][imported] > 0 && p.payers(s.now, f, guess{grounds: 1 << imported}, s.staked[i], contested) == 0, p.sitOut(c, guesses, contested)
+		s.result.SatOut, s.result.FirstOwed = s.result.SatOut || satOut, s.result.FirstOwed || owed || satOut
 		s.result.ShutOut = s.result.ShutOut || shutOut
 		if !s.hasMatch(i) {
 			if paid, _ := s.budget.charge(s.now, f, guesses, contested, c); paid > 0 && s.Unprompted {

@@ -36,8 +36,8 @@ func (f forRetries) Sources(p entry.Proof, layout *frame.Layout, rebuilt, search
 	return f.t.sourcesUnder(p, layout, rebuilt, searched)
 }
 
-func (f forRetries) HasHadErasure(addr frame.DevAddr) bool {
-	return f.t.shard.AnyMark(addr.NwkAddr(), func(Mark) bool { return true })
+func (f forRetries) HasHadErasure(addr frame.DevAddr, since time.Duration) bool {
+	return f.t.shard.AnyMark(addr.NwkAddr(), func(m Mark) bool { return m.Clock >= since })
 }
 
 func (f forRetries) Execute(command []byte) { f.t.execute(Nobody, command) }

@@ -115,7 +115,7 @@ func (k *rounds) conclude(r *Round, result *verify.Resolution) {
 	if a.resolver.Unprompted {
 		k.noteShutOut(addr, result)
 	}
-	k.renew(a)
+	k.renew(a, result.FirstOwed)
 	k.noteUnconfirmed(addr, result.Unconfirmed)
 	if len(result.Proven) < r.waiting[addr] || r.unread > 0 {
 		k.legacyProlong(addr)

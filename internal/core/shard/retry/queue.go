@@ -52,8 +52,8 @@ type Leader interface {
 	Execute(command []byte)
 	// Troubled has the status name the meter of a frame that gives no reading.
 	Troubled(addr frame.DevAddr, f *record.Finding, heardMs int64)
-	// HasHadErasure reports whether an erased meter may have used an address.
-	HasHadErasure(frame.DevAddr) bool
+	// HasHadErasure reports whether an erased meter may have used an address, until some time on the shard's clock or later.
+	HasHadErasure(_ frame.DevAddr, since time.Duration) bool
 	// Room is the disk for the kept frames, in bytes.
 	Room() uint64
 	Budget() *verify.Budget
@@ -107,8 +107,9 @@ func New(shard Shard, leader Leader, limits Limits, now time.Duration) *Queue {
 	all := &jobs{shard: shard, leader: leader, limits: limits.orUsual(), now: now, byAddr: map[frame.DevAddr]*job{}}
 	q := &Queue{jobs: all, told: first, wroteAt: now, soughtAt: leader.Clock(now)}
 	q.savings = savings{jobs: all, lanes: newLanes(), review: review{wanted: shard.Kept.Counts().Waiting > 0, at: now + reviewAfter}}
+	q.renewals.firstOwed = true // the last leader may have left some
 	q.far = farSearches{jobs: all, savings: &q.savings, byStation: map[uint64]*stationSearches{}}
-	q.rounds = rounds{jobs: all, far: &q.far, savings: &q.savings, taken: first, ownFrom: end, retried: first, shutOut: resumeShutOut(shard.Kept.ShutOut(), now)}
+	q.rounds = rounds{jobs: all, far: &q.far, savings: &q.savings, renewals: &q.renewals, taken: first, ownFrom: end, retried: first, shutOut: resumeShutOut(shard.Kept.ShutOut(), now)}
 	return q
 }
 

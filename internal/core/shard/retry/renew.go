@@ -23,24 +23,31 @@ const (
 // So does that of a frame whose search the savings have yet to pay for, while they are short and a meter there is silent or unheard. Each gets its
 // turn in the end. It does not matter whether the frame would match, so those that fail pay too. But its shallower searches begin again
 // once it has moved, so this comes as late as it safely can. Strangers' frames are renewed too, so it leaves the others half of their room.
+// A plain frame that the budget has yet to judge as a meter's first is renewed alike.
 const renewUnsearchedAfter, unsearchedPart = 60 * time.Hour, 2 * renewalsPart
 
-// renewals goes round the sessions, and makes due the addresses of those that wait for a decision.
+// renewals goes round the sessions, and makes due the addresses of those that wait for a decision, or whose first plain frame may await the budget.
 type renewals struct {
 	next  table.Row
 	lapAt time.Duration // when the next lap may begin
+	// firstOwed says that such a frame may have been left since this lap began, and seeksFirst that one may have been before.
+	firstOwed, seeksFirst bool
 }
 
 func (n *renewals) seek(s *savings) {
 	const rowsPerCall, lapEvery = 1 << 14, 6 * time.Hour
+	n.firstOwed = n.firstOwed || s.leader.Budget().FirstFramesMayWait()
 	// The oldest frame is past renewAfter if it would expire in the rest of its time.
 	if s.now < n.lapAt || !s.mayRenew() || !s.shard.Kept.ExpiresBy(s.clock()+kept.AtMost-renewAfter) {
 		return
 	}
+	if n.next == 0 {
+		n.seeksFirst, n.firstOwed = n.firstOwed && s.mayRenewUnsearched(), false
+	}
 	all := s.shard.Sessions
 	for end := min(int(n.next)+rowsPerCall, all.Rows()); int(n.next) < end; n.next++ {
-		if sessions.AwaitsDecision(all, n.next) {
-			s.markDue(all.At(n.next).Addr(), 0)
+		if m := all.At(n.next); sessions.AwaitsDecision(all, n.next) || n.seeksFirst && m.Live() && m.SendsOnlyPlain() && !s.shard.Counters.IsProven(n.next) {
+			s.markDue(m.Addr(), 0)
 		}
 	}
 	if int(n.next) >= all.Rows() {
@@ -60,9 +67,12 @@ func (s *savings) seekUnsearched() {
 	}
 }
 
-// awaitsSearch is false at an erased meter's address, since the bytes of its frames have a deadline.
 func (s *savings) awaitsSearch(j *job) bool {
-	return s.shortFor >= patience && j.paid != nil && j.paid.pressing && s.shard.Kept.Bytes() < s.leader.Room()/unsearchedPart && !s.leader.HasHadErasure(j.addr)
+	return s.shortFor >= patience && j.paid != nil && j.paid.pressing && s.mayRenewUnsearched()
+}
+
+func (s *jobs) mayRenewUnsearched() bool {
+	return s.shard.Kept.Bytes() < s.leader.Room()/unsearchedPart
 }
 
 func (s *jobs) mayRenew() bool {
@@ -81,20 +91,34 @@ func (k *rounds) awaitsExpiry() bool {
 }
 
 // renew must follow an attempt's deliveries. The shard passes over the frames that those have taken.
-func (k *rounds) renew(a *attempt) {
-	if !k.mayRenew() {
+func (k *rounds) renew(a *attempt, firstOwed bool) {
+	if k.renewals.firstOwed = k.renewals.firstOwed || firstOwed; !k.mayRenew() {
 		return
 	}
-	undecided, unsearched := false, k.savings.awaitsSearch(a.job)
+	undecided, unsearched, unjudged := false, k.savings.awaitsSearch(a.job), firstOwed && k.mayRenewUnsearched()
 	for r := range k.shard.Sessions.Find(a.addr) {
 		undecided = undecided || sessions.AwaitsDecision(k.shard.Sessions, r)
 	}
-	for i := 0; i < len(a.frames) && (undecided || unsearched); i++ {
+	isOwed := func(f keptFrame) bool {
+		if k.layoutOf(f.report).HasOnlyMIC() {
+			return unjudged
+		}
+		return unsearched && f.offset >= a.paid.finished()
+	}
+	for i := 0; i < len(a.frames) && (undecided || unsearched || unjudged); i++ {
 		f := a.frames[i]
 		switch age := k.clock() - k.shard.Kept.AddedAt(f.offset); {
-		case undecided && age >= renewAfter,
-			unsearched && age >= renewUnsearchedAfter && f.offset >= a.paid.finished() && len(f.sources) == 0 && !k.layoutOf(f.report).HasOnlyMIC():
+		case undecided && age >= renewAfter, age >= renewUnsearchedAfter && len(f.sources) == 0 && isOwed(f) && !k.mayBeErased(f):
 			k.leader.Write(entry.Step{Code: entry.RenewFrame, Number: f.offset, Report: f.report, Data: f.sources})
 		}
 	}
+}
+
+// mayBeErased reports whether a frame may be from before an erasure at its address. Its bytes then have a deadline.
+func (k *rounds) mayBeErased(f keptFrame) bool {
+	since := k.shard.Kept.AddedAt(f.offset)
+	if f.report.MayPrecedeErasure() {
+		since = 0
+	}
+	return k.leader.HasHadErasure(f.addr, since)
 }

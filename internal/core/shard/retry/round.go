@@ -75,8 +75,9 @@ type sides struct {
 // rounds runs one Round after another.
 type rounds struct {
 	*jobs
-	far     *farSearches
-	savings *savings
+	far      *farSearches
+	savings  *savings
+	renewals *renewals
 
 	// Positions of due addresses.
 	taken   uint64 // those before it have been taken up
