@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -420,5 +421,66 @@ func TestARestoreErasesKeysUpToTheLastOfTheirHoldersInOneCall(t *testing.T) {
 		if d.loseSite(nil); d.outcomeOf(f.fcnt).reading {
 			t.Errorf("at level %d, the heir's erased reading is served again", level)
 		}
+	}
+}
+
+// The admin log has the end of a call, which is a little after the time that the shards have.
+func TestARepeatedErasureTakesNoMoreGuessesThanTheFirst(t *testing.T) {
+	story := func(undone bool, then func(*deviceModel)) error {
+		d := newDeviceModel(t)
+		d.arrive(d.hear(false, false))
+		old := d.hear(false, true)
+		d.takeBackup()
+		d.eraseNow(1)
+		loggedMs := d.timeOfDay().Add(3 * time.Second).UnixMilli()
+		d.register()
+		between := d.hear(false, false)
+		between.heardMs = loggedMs - 1
+		d.wait(time.Minute)
+		d.arrive(d.hear(false, false))
+		delivered, spooled := d.hear(false, true), d.hear(false, true)
+		if undone {
+			d.records = nil
+			d.restore(d.backup)
+		} else {
+			d.arrive(between)
+			d.arrive(delivered)
+		}
+		then(d)
+		for range 2 {
+			d.erase(1, loggedMs, true)
+			d.restart()
+		}
+		d.register()
+		d.arrive(old)
+		d.arrive(spooled)
+		if d.outcomeOf(1).reading || d.outcomeOf(old.fcnt).reading || d.outcomeOf(between.fcnt).reading {
+			t.Error("a reading from before the erasure's time is served")
+		}
+		if !d.outcomeOf(spooled.fcnt).reading || !undone && !d.outcomeOf(delivered.fcnt).reading {
+			return errors.New("a reading from after the meter's return is not served")
+		}
+		return nil
+	}
+	if err := story(false, func(*deviceModel) {}); err != nil {
+		t.Error(err)
+	}
+	knownbug.Expect(t, "undone-erasure-takes-guessed-backlog", func() error { return story(true, func(*deviceModel) {}) })
+	knownbug.Expect(t, "undone-erasure-takes-guessed-backlog", func() error { return story(false, (*deviceModel).split) })
+}
+
+func TestTheRepeatOfAnErasureThatWasCutShortTakesTheGuesses(t *testing.T) {
+	d := newDeviceModel(t)
+	d.arrive(d.hear(false, false))
+	delivered, spooled := d.hear(false, true), d.hear(false, true)
+	_, err := d.registry().reserve(context.Background(), []uint64{1}, 0)
+	d.must(err)
+	loggedMs := d.timeOfDay().Add(3 * time.Second).UnixMilli()
+	d.wait(time.Minute)
+	d.arrive(delivered)
+	d.erase(1, loggedMs, true)
+	d.register()
+	if d.arrive(spooled); d.outcomeOf(delivered.fcnt).reading || d.outcomeOf(spooled.fcnt).reading {
+		t.Error("a reading from before the erasure is served")
 	}
 }

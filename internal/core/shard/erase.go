@@ -92,7 +92,7 @@ func withhold(l *lifecycle, e *control.Erase, restoring bool) *control.Result {
 			}
 		}
 		if e.GetSparesLater() {
-			limits.Meters[eui] = max(limits.Meters[eui], e.AtUnixMs, 1)
+			limits.Limit(eui, max(e.AtUnixMs, 1), keys.had[eui])
 		}
 	}
 	for _, ref := range result.Refs { // the later reports at an address that it has handed over are the heir's

@@ -20,15 +20,49 @@ type erasedKeys struct {
 	erase     *control.Erase
 	told      map[erased.Place][]*control.ErasedKey
 	restoring bool
+	// had says of which meters the shard has had this very erasure already.
+	had map[uint64]bool
 }
 
 func newErasedKeys(l *lifecycle, e *control.Erase, restoring bool) erasedKeys {
-	k := erasedKeys{l, e, map[erased.Place][]*control.ErasedKey{}, restoring}
+	k := erasedKeys{l, e, map[erased.Place][]*control.ErasedKey{}, restoring, map[uint64]bool{}}
 	for _, key := range e.GetKeys() {
 		at := erased.Place{EUI: key.DevEui, Addr: frame.DevAddr(key.DevAddr)}
 		k.told[at] = append(k.told[at], key)
 	}
+	if e.GetSparesLater() {
+		k.findHad()
+	}
 	return k
+}
+
+// loggedWithin is how much later than a shard the admin log may date an erasure, since it has the end of the call.
+const loggedWithin = 30 * time.Second
+
+// findHad looks for the erasures that no loss has undone here. Their repeats must not take a returned meter's frames whose
+// times are guesses. One that was cut short has left some key with no mark. A repeat's own first step leaves just its time.
+func (k erasedKeys) findHad() {
+	isFirsts := func(unixMs, until int64) bool {
+		return unixMs != k.erase.AtUnixMs && unixMs >= until-loggedWithin.Milliseconds()
+	}
+	check := func(at erased.Place) {
+		if !k.had[at.EUI] {
+			return
+		}
+		k.had[at.EUI] = !slices.ContainsFunc(k.at(at), func(key *control.ErasedKey) bool {
+			return !k.marks.Any(at.Addr.NwkAddr(), func(m erased.Mark) bool { return m.Print == key.Print && isFirsts(m.UnixMs, key.UntilUnixMs) })
+		})
+	}
+	for _, eui := range k.erase.DevEuis {
+		last, _, has := k.cold.Erasure(eui)
+		k.had[eui] = has && isFirsts(last, k.erase.AtUnixMs)
+		for _, addr := range k.cold.Addresses(eui) {
+			check(erased.Place{EUI: eui, Addr: addr})
+		}
+	}
+	for _, ref := range k.erase.Sessions {
+		check(erased.Place{EUI: ref.GetDevEui(), Addr: frame.DevAddr(ref.GetDevAddr())})
+	}
 }
 
 // timeOf keeps a meter's later erasure whole, if those that a loss had undone are repeated out of order.
@@ -122,7 +156,7 @@ func (k erasedKeys) mark() {
 		return
 	}
 	for _, eui := range k.erase.GetDevEuis() {
-		if last, _, has := k.cold.Erasure(eui); has && k.isRepeat() && last >= k.erase.AtUnixMs {
+		if last, _, has := k.cold.Erasure(eui); k.had[eui] || has && k.isRepeat() && last >= k.erase.AtUnixMs {
 			k.cold.NoteAnyErasure(k.clock)
 		} else {
 			k.cold.NoteErasure(eui, k.timeOf(eui), k.clock)
@@ -151,7 +185,7 @@ func (k erasedKeys) markAddress(at erased.Place) {
 		if key.FromMark {
 			continue
 		}
-		mark := erased.Mark{Addr: at.Addr.NwkAddr(), Print: key.Print, Next: key.Next, UnixMs: key.UntilUnixMs}
+		mark := erased.Mark{Addr: at.Addr.NwkAddr(), Print: key.Print, Next: key.Next, UnixMs: key.UntilUnixMs, SparesGuesses: k.had[at.EUI]}
 		if k.isRepeat() && k.marks.Any(mark.Addr, func(other erased.Mark) bool { return other.Includes(mark) }) {
 			continue
 		}

@@ -49,9 +49,10 @@ type erasure struct {
 	epoch record.Epoch // that it ended
 	// judged is the verdicts' end as it was applied. It is 0 before the shard's first numbered erasure.
 	judged uint64
-	// heardBy and addrsHeardBy are its Limits.
-	heardBy      int64
-	addrsHeardBy map[frame.DevAddr]int64
+	// These are its Limits.
+	sparesGuesses bool
+	heardBy       int64
+	addrsHeardBy  map[frame.DevAddr]int64
 }
 
 // numbered reports whether its command named an epoch. The copies that it finds held then get verdicts that
@@ -114,7 +115,7 @@ func (l *List) indexed() *index {
 		x.byEUI, x.byAddr = make(map[uint64]reaches, len(l.erasures)), map[frame.NwkAddr]reaches{}
 		for _, e := range l.erasures {
 			ends := e.withheld()
-			own := reach{ends, ends.Verdicts, e.at, e.heardBy}
+			own := reach{ends, ends.Verdicts, e.at, e.heardBy, e.sparesGuesses}
 			if e.onlyEndsEpoch() {
 				own.judged = e.judged
 			}

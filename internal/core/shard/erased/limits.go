@@ -17,6 +17,8 @@ type Limits struct {
 	Meters map[uint64]int64
 	// Addrs have that of a handover which ended no epoch, for the reports that name no meter.
 	Addrs map[Place]int64
+	// SparesGuesses has those of the Meters whose erasure the shard has had already. That has judged the frames whose times are guesses.
+	SparesGuesses map[uint64]bool
 }
 
 // Place is one of a meter's addresses.
@@ -26,12 +28,18 @@ type Place struct {
 }
 
 // NewLimits returns none.
-func NewLimits() Limits { return Limits{map[uint64]int64{}, map[Place]int64{}} }
+func NewLimits() Limits { return Limits{map[uint64]int64{}, map[Place]int64{}, map[uint64]bool{}} }
+
+// Limit adds to a meter's, so that it covers all that it did.
+func (ls Limits) Limit(eui uint64, unixMs int64, sparesGuesses bool) {
+	ls.SparesGuesses[eui] = sparesGuesses && (ls.Meters[eui] == 0 || ls.SparesGuesses[eui])
+	ls.Meters[eui] = max(ls.Meters[eui], unixMs)
+}
 
 // add takes those of an erasure that is being replaced, after others of its meter that had some addresses.
 func (ls Limits) add(e *erasure, others []frame.DevAddr, limited bool) {
 	if limited {
-		ls.Meters[e.eui] = max(ls.Meters[e.eui], e.heardBy)
+		ls.Limit(e.eui, e.heardBy, e.sparesGuesses)
 	}
 	for _, addr := range e.addrs {
 		at, own := Place{e.eui, addr}, e.addrsHeardBy[addr]
@@ -47,7 +55,7 @@ func (ls Limits) add(e *erasure, others []frame.DevAddr, limited bool) {
 func (ls Limits) ApplyTo(l *List, count int) {
 	for i := len(l.erasures) - count; i < len(l.erasures); i++ {
 		e := &l.erasures[i]
-		e.heardBy = ls.Meters[e.eui]
+		e.heardBy, e.sparesGuesses = ls.Meters[e.eui], ls.SparesGuesses[e.eui]
 		for _, addr := range e.addrs {
 			e.limit(addr, ls.Addrs[Place{e.eui, addr}])
 		}
@@ -75,16 +83,18 @@ func stricter(a, b int64) int64 {
 const (
 	// Whenever is a time that no limit spares.
 	Whenever int64 = 0
+	// guessed stands for a time that is not known. Only a limit that spares guesses spares it.
+	guessed int64 = math.MinInt64
 	// AfterAll is one that each does.
 	AfterAll int64 = math.MaxInt64
 )
 
-// HeardMs returns the earliest time of some reports. A guess counts as Whenever.
+// HeardMs returns the earliest time of some reports. A guess is earlier than any.
 func HeardMs(reports []byte) int64 {
 	heard := AfterAll
 	for r := range record.Reports(reports) {
 		if heard = min(heard, r.UnixMs()); r.TimeUncertain() {
-			return Whenever
+			return guessed
 		}
 	}
 	if heard == AfterAll {
@@ -97,17 +107,20 @@ func HeardMs(reports []byte) int64 {
 type reach struct {
 	Ends
 	// From judged on, the verdicts of later reports may lie among those of the copies that were held.
-	judged  uint64
-	at      time.Duration
-	heardBy int64
+	judged        uint64
+	at            time.Duration
+	heardBy       int64
+	sparesGuesses bool
 }
 
-func (r reach) covers(heardMs int64) bool { return r.heardBy == 0 || heardMs <= r.heardBy }
+func (r reach) covers(heardMs int64) bool {
+	return r.heardBy == 0 || heardMs <= r.heardBy && (heardMs != guessed || !r.sparesGuesses)
+}
 
 type reaches []reach
 
 func (rs reaches) with(later reach) reaches {
-	i := slices.IndexFunc(rs, func(r reach) bool { return r.heardBy == later.heardBy })
+	i := slices.IndexFunc(rs, func(r reach) bool { return r.heardBy == later.heardBy && r.sparesGuesses == later.sparesGuesses })
 	if i < 0 {
 		return append(rs, later)
 	}
@@ -158,15 +171,21 @@ func LimitsSection(tag byte, l *List) codec.Section {
 	return codec.Section{Tag: tag, Append: func(head []byte) []byte { return appendLimits(head, l) }, Read: func(c *codec.Cursor) { readLimits(c, l) }}
 }
 
+const sparesGuessesBit = 1 << 63
+
 // appendLimits appends these words (8) for each erasure that has any:
 //
-//	| its place in the list | its own limit, or 0 | a counted list, each | address | limit | |
+//	| its place in the list | its own limit, or 0, plus 2^63 if it spares guesses | a counted list, each | address | limit | |
 func appendLimits(head []byte, l *List) []byte {
 	for i, e := range l.erasures {
 		if e.heardBy == 0 && e.addrsHeardBy == nil {
 			continue
 		}
-		head = codec.AppendWords(head, uint64(i), uint64(e.heardBy), uint64(len(e.addrsHeardBy)))
+		own := uint64(e.heardBy)
+		if e.sparesGuesses {
+			own |= sparesGuessesBit
+		}
+		head = codec.AppendWords(head, uint64(i), own, uint64(len(e.addrsHeardBy)))
 		for _, addr := range slices.Sorted(maps.Keys(e.addrsHeardBy)) {
 			head = codec.AppendWords(head, uint64(addr), uint64(e.addrsHeardBy[addr]))
 		}
@@ -183,7 +202,8 @@ func readLimits(c *codec.Cursor, l *List) {
 			return
 		}
 		e := &l.erasures[place]
-		e.heardBy = int64(c.U64())
+		own := c.U64()
+		e.heardBy, e.sparesGuesses = int64(own&^sparesGuessesBit), own&sparesGuessesBit != 0
 		c.Counted(func() { e.limit(frame.DevAddr(c.U64()), int64(c.U64())) })
 	}
 }

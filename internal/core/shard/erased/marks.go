@@ -27,7 +27,7 @@ type Mark struct {
 	Next   uint32
 	UnixMs int64
 	Clock  time.Duration
-	// SparesGuesses says that the session began after its meter had sent a reading since the erasure.
+	// SparesGuesses says that the session began after its meter had sent a reading since the erasure, or that the erasure is a repeat.
 	SparesGuesses bool
 }
 
