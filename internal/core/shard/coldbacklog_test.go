@@ -75,6 +75,33 @@ func TestAGuessDeliversNothingOfADisabledDevice(t *testing.T) {
 	})
 }
 
+func TestADisabledDevicesGuessesWaitUntilItIsEnabledOrRemoved(t *testing.T) {
+	for _, profile := range allProfiles {
+		for _, removed := range []bool{false, true} {
+			r, m := newDisabledRig(t, profile)
+			r.offerEdited(record.Report.DoubtTime, time.Minute, m, 0)
+			r.offerEdited(record.Report.DoubtTime, time.Minute, m, 1)
+			r.offerHeard(r.now, m, 2)
+			for hour := range 20 * 24 {
+				if r.now += time.Hour; hour == 100 {
+					r.elect()
+				} else if hour == 17*24-1 && removed {
+					r.removeForGood(m)
+				}
+				r.run(time.Second / 5)
+			}
+			if r.put(m); removed {
+				r.run(time.Minute)
+				r.wantCounters(m)
+				continue
+			}
+			r.run(time.Minute)
+			r.wantCounters(m, 0, 1)
+			r.checkFollower()
+		}
+	}
+}
+
 func TestAGuessIsNotEnoughForARemovedMeterOrBelowTheSixthLevel(t *testing.T) {
 	for _, level := range []levels.Level{levels.Fifth, levels.Sixth} {
 		r, m := (&rig{t: t, upTo: level}).start(), newMeter(1, frame.Lean, 0)

@@ -7,6 +7,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/retry"
+	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
 // Leader writes the entries for a State, for one term.
@@ -23,6 +24,7 @@ func NewLeader(s *State, appliedAt, now time.Duration, settings leader.Settings)
 		Format: s.format, Sessions: &s.sessions.View, Counters: &s.counters.View, Kept: &s.kept.View, Held: &s.held.View, Passes: &s.passes.View,
 		Cold: &s.cold.View, Range: s.Range, AnyMark: lateErasure{&s.parts}.anyMark, Traces: &s.traces.TraceView, Bookmarks: &s.bookmarks.View, Arrivals: s.delivery.arrivals, Clock: s.Clock, RescueDue: rescueDue, Horizon: s.accounts.Horizon, Sealed: s.sealed,
 		Level:       func() levels.Level { return s.level },
+		Dormant:     func(r table.Row) bool { return s.dormant.Has(r) },
 		ErasedSince: func(eui uint64, clock time.Duration) bool { return s.erased.HasSince(eui, clock) },
 		Archived:    func() uint64 { return s.tombstones.Batches },
 		EpochAt:     func(since time.Duration) record.Epoch { return ifEpochs(&s.parts, s.erased.Epochs().At(since)) },

@@ -45,7 +45,7 @@ type keeper struct {
 }
 
 func (k *keeper) resume(t *term, now time.Duration) {
-	shard := retry.Shard{Cold: t.shard.Cold, Range: t.shard.Range(), Format: t.shard.Format, Sessions: t.shard.Sessions, Counters: t.shard.Counters, Kept: t.shard.Kept}
+	shard := retry.Shard{Cold: t.shard.Cold, Range: t.shard.Range(), Format: t.shard.Format, Sessions: t.shard.Sessions, Counters: t.shard.Counters, Kept: t.shard.Kept, Dormant: t.shard.Dormant}
 	*k = keeper{term: t, queue: retry.New(shard, forRetries{t}, t.limits.Limits, now), ownHeld: t.shard.Held.End(), resumedAt: now + t.skew}
 	t.riskDueAt = now
 	if risk, at := t.shard.Kept.PlainRisk(); len(risk) > 0 {

@@ -60,6 +60,8 @@ type View struct {
 	Sealed func() bool
 	// Horizon returns the counter from which on a session's readings were expected.
 	Horizon func(table.Row) uint32
+	// Dormant reports whether a session's device is disabled.
+	Dormant func(table.Row) bool
 	// RescueDue reports whether the accounts wait for an entry.
 	RescueDue func(clock time.Duration) bool
 	// ErasedSince reports whether a meter has been erased at or after some time.

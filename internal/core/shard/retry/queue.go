@@ -27,6 +27,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/core/shard/table"
 	"fernmoor.example/reweave/internal/core/verify"
 )
 
@@ -38,6 +39,8 @@ type Shard struct {
 	Kept     *kept.View
 	Cold     *cold.View
 	Range    codec.Range
+	// Dormant reports whether a session's device is disabled.
+	Dormant func(table.Row) bool
 }
 
 // Leader is what a Queue needs of the one that runs it.
@@ -107,7 +110,7 @@ func New(shard Shard, leader Leader, limits Limits, now time.Duration) *Queue {
 	all := &jobs{shard: shard, leader: leader, limits: limits.orUsual(), now: now, byAddr: map[frame.DevAddr]*job{}}
 	q := &Queue{jobs: all, told: first, wroteAt: now, soughtAt: leader.Clock(now)}
 	q.savings = savings{jobs: all, lanes: newLanes(), review: review{wanted: shard.Kept.Counts().Waiting > 0, at: now + reviewAfter}}
-	q.renewals.firstOwed = true // the last leader may have left some
+	q.renewals.left = lingering{true, true} // the last leader may have left some
 	q.far = farSearches{jobs: all, savings: &q.savings, byStation: map[uint64]*stationSearches{}}
 	q.rounds = rounds{jobs: all, far: &q.far, savings: &q.savings, renewals: &q.renewals, taken: first, ownFrom: end, retried: first, shutOut: resumeShutOut(shard.Kept.ShutOut(), now)}
 	return q

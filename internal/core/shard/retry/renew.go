@@ -23,35 +23,45 @@ const (
 // So does that of a frame whose search the savings have yet to pay for, while they are short and a meter there is silent or unheard. Each gets its
 // turn in the end. It does not matter whether the frame would match, so those that fail pay too. But its shallower searches begin again
 // once it has moved, so this comes as late as it safely can. Strangers' frames are renewed too, so it leaves the others half of their room.
-// A plain frame that the budget has yet to judge as a meter's first is renewed alike.
+// A plain frame that the budget has yet to judge as a meter's first is renewed alike. So is a frame whose time is a guess, at a disabled
+// device's address. It may be from before the disabling, and only enabling the device can deliver it.
 const renewUnsearchedAfter, unsearchedPart = 60 * time.Hour, 2 * renewalsPart
 
-// renewals goes round the sessions, and makes due the addresses of those that wait for a decision, or whose first plain frame may await the budget.
+// renewals goes round the sessions, and makes due the addresses of those that wait for a decision, or whose frames may linger.
 type renewals struct {
 	next  table.Row
 	lapAt time.Duration // when the next lap may begin
-	// firstOwed says that such a frame may have been left since this lap began, and seeksFirst that one may have been before.
-	firstOwed, seeksFirst bool
+	// left is what may have been left since this lap began, and sought what may have been before.
+	left, sought lingering
+}
+
+// lingering says which kinds of frame may wait. Their sessions can be many, so a lap passes over those unless there is cause.
+type lingering struct{ firstFrames, guesses bool }
+
+func (n *renewals) seeks(s Shard, r table.Row) bool {
+	m := s.Sessions.At(r)
+	return sessions.AwaitsDecision(s.Sessions, r) || n.sought.guesses && s.Dormant(r) ||
+		n.sought.firstFrames && m.Live() && m.SendsOnlyPlain() && !s.Counters.IsProven(r)
 }
 
 func (n *renewals) seek(s *savings) {
 	const rowsPerCall, lapEvery = 1 << 14, 6 * time.Hour
-	n.firstOwed = n.firstOwed || s.leader.Budget().FirstFramesMayWait()
+	n.left.firstFrames = n.left.firstFrames || s.leader.Budget().FirstFramesMayWait()
 	// The oldest frame is past renewAfter if it would expire in the rest of its time.
 	if s.now < n.lapAt || !s.mayRenew() || !s.shard.Kept.ExpiresBy(s.clock()+kept.AtMost-renewAfter) {
 		return
 	}
-	if n.next == 0 {
-		n.seeksFirst, n.firstOwed = n.firstOwed && s.mayRenewUnsearched(), false
+	if n.next == 0 && s.mayRenewUnsearched() {
+		n.sought, n.left = n.left, lingering{}
 	}
 	all := s.shard.Sessions
 	for end := min(int(n.next)+rowsPerCall, all.Rows()); int(n.next) < end; n.next++ {
-		if m := all.At(n.next); sessions.AwaitsDecision(all, n.next) || n.seeksFirst && m.Live() && m.SendsOnlyPlain() && !s.shard.Counters.IsProven(n.next) {
-			s.markDue(m.Addr(), 0)
+		if n.seeks(s.shard, n.next) {
+			s.markDue(all.At(n.next).Addr(), 0)
 		}
 	}
 	if int(n.next) >= all.Rows() {
-		n.next, n.lapAt = 0, s.now+lapEvery
+		n.next, n.lapAt, n.sought = 0, s.now+lapEvery, lingering{}
 		s.seekUnsearched()
 	}
 }
@@ -92,23 +102,31 @@ func (k *rounds) awaitsExpiry() bool {
 
 // renew must follow an attempt's deliveries. The shard passes over the frames that those have taken.
 func (k *rounds) renew(a *attempt, firstOwed bool) {
-	if k.renewals.firstOwed = k.renewals.firstOwed || firstOwed; !k.mayRenew() {
+	var undecided, dormant bool
+	for r := range k.shard.Sessions.Find(a.addr) {
+		undecided, dormant = undecided || sessions.AwaitsDecision(k.shard.Sessions, r), dormant || k.shard.Dormant(r)
+	}
+	guessed := dormant && slices.ContainsFunc(a.frames, func(f keptFrame) bool { return f.report.TimeUncertain() })
+	left, unsearched := &k.renewals.left, k.savings.awaitsSearch(a.job)
+	if *left = (lingering{left.firstFrames || firstOwed, left.guesses || guessed}); !k.mayRenew() || !undecided && !unsearched && !firstOwed && !guessed {
 		return
 	}
-	undecided, unsearched, unjudged := false, k.savings.awaitsSearch(a.job), firstOwed && k.mayRenewUnsearched()
-	for r := range k.shard.Sessions.Find(a.addr) {
-		undecided = undecided || sessions.AwaitsDecision(k.shard.Sessions, r)
-	}
 	isOwed := func(f keptFrame) bool {
-		if k.layoutOf(f.report).HasOnlyMIC() {
-			return unjudged
+		switch {
+		case !k.mayRenewUnsearched():
+			return false
+		case dormant && f.report.TimeUncertain():
+			return true
+		case len(f.sources) > 0:
+			return false
+		case k.layoutOf(f.report).HasOnlyMIC():
+			return firstOwed
 		}
 		return unsearched && f.offset >= a.paid.finished()
 	}
-	for i := 0; i < len(a.frames) && (undecided || unsearched || unjudged); i++ {
-		f := a.frames[i]
+	for _, f := range a.frames {
 		switch age := k.clock() - k.shard.Kept.AddedAt(f.offset); {
-		case undecided && age >= renewAfter, age >= renewUnsearchedAfter && len(f.sources) == 0 && isOwed(f) && !k.mayBeErased(f):
+		case undecided && age >= renewAfter, age >= renewUnsearchedAfter && isOwed(f) && !k.mayBeErased(f):
 			k.leader.Write(entry.Step{Code: entry.RenewFrame, Number: f.offset, Report: f.report, Data: f.sources})
 		}
 	}
