@@ -3,7 +3,6 @@ package shard
 import (
 	"bytes"
 	"crypto/sha256"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -16,7 +15,6 @@ import (
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/verify"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // sendUnderWrongKeys registers some plain meters with keys that are not theirs, and has each send a frame.
@@ -230,25 +228,30 @@ func TestACorrectedListIsDeliveredThoughItsPutsSpanAnElection(t *testing.T) {
 }
 
 func TestAnErasedMetersAppealLeavesTheState(t *testing.T) {
-	r := newRig(t)
-	r.leader.Budget = verify.NewBudget(r.now, 30_000.0/12)
-	r.leader.Budget.AllowRefunds(0)
-	m := r.sendUnderWrongKeys(100, 1)[50]
-	name := sha256.Sum256(append(make([]byte, 16), r.heard(m, 0, 0).Frame...))
-	stored := func() bool { return bytes.Contains(imageBytes(t, r.state), name[:8]) }
-	r.erase(newMeter(m.DevEui, frame.Plain, 0)) // as it is registered
-	r.run(2 * time.Second)
-	knownbug.Expect(t, "appeal-outlasts-erasure", func() error {
-		if stored() {
-			return errors.New("the state has the hash of its frame")
+	for _, elected := range []bool{false, true} {
+		r := newRig(t)
+		r.leader.Budget.SetRate(r.now, 30_000.0/12)
+		r.run(2 * time.Second)
+		fleet := r.sendUnderWrongKeys(100, 1)
+		stored := func(m meter) bool {
+			name := sha256.Sum256(append(make([]byte, 16), r.heard(m, 0, 0).Frame...))
+			return bytes.Contains(imageBytes(t, r.state), name[:8])
 		}
-		return nil
-	})
-	for range 6 * 60 {
-		r.wait(time.Minute)
-	}
-	if stored() {
-		t.Error("the hash stayed once the surplus had refilled the bucket")
+		if !stored(fleet[50]) {
+			t.Fatal("it has no appeal")
+		}
+		if r.erase(newMeter(fleet[50].DevEui, frame.Plain, 0)); elected { // as it is registered
+			r.elect()
+		}
+		if r.run(3 * time.Second); stored(fleet[50]) || !stored(fleet[51]) {
+			t.Errorf("elected %t: the state should have just the other meter's hash", elected)
+		}
+		for range 6 * 60 {
+			r.wait(time.Minute)
+		}
+		if !elected && stored(fleet[51]) {
+			t.Error("the hash stayed once the surplus had refilled the bucket")
+		}
 	}
 }
 

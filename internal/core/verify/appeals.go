@@ -3,6 +3,8 @@ package verify
 import (
 	"slices"
 	"time"
+
+	"fernmoor.example/reweave/frame"
 )
 
 // A station owes for the true frames that fail under a list's wrong keys, since nothing tells them from forgeries until the keys are
@@ -19,6 +21,8 @@ const mostAppeals = 1024
 type appeal struct {
 	copy uint64  // names a frame and its station
 	cost float32 // as it is saved
+	// addr is the frame's, so that an erasure can find it. It is 0 if the appeal is from before DropAppeals was first called.
+	addr frame.DevAddr
 }
 
 // appeals are saved with the buckets, so no election or split forgets them. The oldest is first.
@@ -47,9 +51,19 @@ func (all *appeals) set(fresh appeal) {
 }
 
 func (p *plainBuckets) setAppeal(f Frame, cost float32) {
-	a := appeal{copyName(f), cost}
+	a := appeal{copy: copyName(f), cost: cost}
+	if p.appealsHaveAddrs && cost > 0 {
+		a.addr = f.Layout.Addr(f.Data)
+	}
 	p.appeals.set(a)
 	p.unsaved = a.append(p.unsaved)
+}
+
+// DropAppeals forgets those at some addresses, since each can confirm that a station has heard a frame. From the first call on, appeals are saved with their addresses.
+func (b *Budget) DropAppeals(at func(frame.DevAddr) bool) {
+	p, before := &b.plain, len(b.plain.appeals)
+	p.appeals, p.appealsHaveAddrs = slices.DeleteFunc(p.appeals, func(a appeal) bool { return a.addr != 0 && at(a.addr) }), true
+	p.refilled = p.refilled || len(p.appeals) < before // only a whole save takes them out of the state
 }
 
 // allowAppeal takes what a frame has just been charged. Leaders that know of no marks know of no appeals either.

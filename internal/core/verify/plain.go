@@ -54,7 +54,7 @@ type plainBuckets struct {
 	work     bucket
 	opening  float64 // of which reserves are a part
 	unsaved  []byte  // the charges since AppendPlain or AppendCharges
-	refilled bool    // by ShareSurplus, since AppendPlain
+	refilled bool    // by ShareSurplus, or rid of appeals, since AppendPlain
 	// Each has its own, so that a list which has been put right is not held back by its earlier failures.
 	onArrival, afterPut caution
 	ofShutOut           map[Station]*caution // in place of afterPut: see cautionFor
@@ -69,7 +69,9 @@ type plainBuckets struct {
 	refunds     refunds
 	repairs     repairs
 	appeals     appeals
-	guesses     []guess // scratch
+	// appealsHaveAddrs says that every leader understands those records.
+	appealsHaveAddrs bool
+	guesses          []guess // scratch
 }
 
 func newPlainBuckets(now time.Duration, overflow *bucket) plainBuckets {

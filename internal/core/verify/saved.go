@@ -24,6 +24,7 @@ import (
 //	repair's bucket:  0 (1) | 3 (1) | zeros (2) | the price's logarithm, as a single (4) | level (8)
 //	a debt to it:     0 (1) | 4 (1) | zeros (2) | debt, as a single (4) | station (8)
 //	appeal:           0 (1) | 5 (1) | zeros (2) | its cost, as a single, or 0 if it has ended (4) | a hash of its frame and station (8)
+//	its address:      0 (1) | 7 (1) | zeros (2) | address (4) | the hash of the appeal just before it (8)
 //	pardon:           0 (1) | 6 (1) | zeros (2) | risk, as a single (4) | station (8)
 //
 // Until AllowRefunds there are only charges, with no tests.
@@ -36,6 +37,7 @@ const (
 	recordRepairDebt
 	recordAppeal
 	recordPardon
+	recordAppealAddr
 
 	recordBytes = 16
 )
@@ -84,7 +86,10 @@ func appendRecord(dst []byte, kind byte, single float64, word uint64) []byte {
 }
 
 func (a appeal) append(dst []byte) []byte {
-	return appendRecord(dst, recordAppeal, float64(a.cost), a.copy)
+	if dst = appendRecord(dst, recordAppeal, float64(a.cost), a.copy); a.addr == 0 {
+		return dst
+	}
+	return le.AppendUint64(le.AppendUint32(append(dst, 0, recordAppealAddr, 0, 0), uint32(a.addr)), a.copy)
 }
 
 func (r *repairs) append(dst []byte) []byte {
@@ -122,7 +127,11 @@ func (p *plainBuckets) applyRecord(r []byte) {
 	case recordRepairDebt:
 		p.repairs.recall(word, single)
 	case recordAppeal:
-		p.appeals.set(appeal{word, float32(single)})
+		p.appeals.set(appeal{copy: word, cost: float32(single)})
+	case recordAppealAddr:
+		if last := len(p.appeals) - 1; last >= 0 && p.appeals[last].copy == word {
+			p.appeals[last].addr = frame.DevAddr(le.Uint32(r[4:]))
+		}
 	case recordPardon:
 		p.risk[imported].pardon(word, single)
 	default:

@@ -21,8 +21,21 @@ func (t *term) tendRefunds() {
 		lost = t.LostHistories()
 	}
 	t.Budget.AllowRefunds(lost)
+	t.dropErasedAppeals()
 	t.Budget.SweepMarks(func(addr frame.DevAddr) ([]verify.Meter, bool) {
 		return t.metersAt(t.shard.Format.Layout(frame.Plain), addr, anyMeter), t.shard.Range().Has(uint64(addr.NwkAddr()))
+	})
+}
+
+// dropErasedAppeals looks once in a term, and after each erasure. It also drops those that a split has left with the child that lacks their marks.
+func (t *term) dropErasedAppeals() {
+	last, _ := t.shard.Cold.LastErasure()
+	if t.appealsSweptTo > last || !t.level().Has(levels.DatedErasures) {
+		return
+	}
+	t.appealsSweptTo = last + 1
+	t.Budget.DropAppeals(func(addr frame.DevAddr) bool {
+		return !t.shard.Range().Has(uint64(addr.NwkAddr())) || t.shard.AnyMark(addr.NwkAddr(), func(Mark) bool { return true })
 	})
 }
 

@@ -37,6 +37,7 @@ type term struct {
 	commandsWritten, sealedBy uint64
 	// stepBytes is the size of the kept frames' steps that are not applied yet, and stepsWritten of all.
 	stepBytes, stepsWritten uint64
+	appealsSweptTo          time.Duration // the last erasure that dropErasedAppeals has seen, plus 1
 	riskDueAt               time.Duration // when plain's buckets may next be saved whole
 
 	// room charges a damaged copy for as long as it could be held, however soon it is explained.
