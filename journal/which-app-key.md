@@ -17,5 +17,5 @@ A list that changes the key of a session which is neither suspended, disabled no
 | Refuse a confirmation that does not say | It was not built. It would stop every script for 0.6, although most changes leave no frame in doubt, and would hold up new readings too. |
 | Deliver such a frame as ciphertext | It was not built. That uses up the counter, so the payload could never reach a consumer, although the cluster has both keys. |
 
-**Cost.** A confirmation that was right by luck in 0.6 now needs a second command, if a frame from before it is late. A confirmed session keeps 37 bytes in its shard's head until it is removed. Its frames take the leader's slower check, and each reading takes three look-ups in a map that is nearly always empty.
+**Cost.** A confirmation that was right by luck in 0.6 now needs a second command, if a frame from before it is late. A confirmed session keeps 37 bytes in its shard's head until it is removed. Each reading takes three more look-ups in a map that is nearly always empty.
 While a change is unanswered, all kept frames at that address are renewed.

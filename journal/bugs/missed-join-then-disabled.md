@@ -14,6 +14,8 @@ In both cases the shard takes only an address and network key that it has never 
 
 **What remains.** `new-device-disabled-unseen`: the cluster takes no keys for a meter that it does not have. That call looks just like one for a meter that was removed over three days ago because its keys leaked,
 or for a leftover device whose keys another EUI now has. To store those would deliver forged frames, or another meter's. ChirpStack's `updated_at` would date only the last edit of any kind.
+A later attempt got no further than a design. A device that was created within three days cannot be a forgotten removal, so `created_at` would rule out the first case. But a device that was created with a mistyped EUI, disabled and created again looks the same, and a round may meet it first. Its twin's readings would then come under the wrong EUI.
+It would also miss the usual device, which is created long before it is installed. The next to try is to remember removals for good, as erasures are, and to store such a session only once a whole round has shown no twin.
 
 **Cost.** A disabling with sessions takes two more commands for each shard, which list and describe. Each session that a device gets while disabled keeps a row until the device returns. `Put.as` and `Former.dormant` are new fields.
 

@@ -11,7 +11,10 @@ import (
 
 // mayWait reports whether whyWait may have a reason for a frame of the likeliest session.
 func (c *checks) mayWait(u *unknown) bool {
-	return u.likeliest.Is(record.Superseded) && c.shard.Sessions.Lapses()[u.row].Cause != 0 || len(c.shard.Sessions.FormerKeys()[u.row]) > 0
+	if former, undecided := c.shard.Sessions.UndecidedKey(u.row); undecided && (u.report.TimeUncertain() || u.report.UnixMs() < former.UntilMs) {
+		return true
+	}
+	return u.likeliest.Is(record.Superseded) && c.shard.Sessions.Lapses()[u.row].Cause != 0
 }
 
 // whyWait returns the reason for a verified frame that was heard after its session had lapsed, or whose AppSKey is not known. It has the status name its meter.
