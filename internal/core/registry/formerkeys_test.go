@@ -268,6 +268,23 @@ func TestNoFrameWaitsForAnAppSKeyThatIsNotInDoubt(t *testing.T) {
 	}
 }
 
+func TestSeveralChangesOfTheAppSKeyAreSettledLastFirst(t *testing.T) {
+	d := newDepot(t, levels.Newest, 4)
+	d.enabled(lean(1, 1, 1))
+	first, sendFirst := d.hearLater(lean(1, 1, 1))
+	d.confirmed(lean(1, 1, 2), nil)
+	second, sendSecond := d.hearLater(lean(1, 1, 2))
+	d.confirmed(lean(1, 1, 3), nil)
+	sendFirst()
+	sendSecond()
+	for range 2 {
+		d.told(lean(1, 1, 3), sinceCounter(d.next))
+		d.expectWaiting("after the last one's counter", lean(1, 1, 3), first, second)
+	}
+	d.told(lean(1, 1, 3), sinceCounter(second[0]))
+	d.expectWaiting("after both", lean(1, 1, 3), nil, first, second)
+}
+
 func TestAFrameWhoseTimeIsAGuessGoesByItsCounterOrWaits(t *testing.T) {
 	withEachFrame(t, func(d *depot, withAppKey func(byte) *api.Meter) {
 		guessed := func(key byte, off time.Duration) ([]uint32, func()) {

@@ -185,10 +185,11 @@ func (u Succession) Doubt(r table.Row, old frame.Key, untilMs int64) (waits bool
 }
 
 // Decide takes an operator's word on a session's last change of key, and reports whether that is news. It leaves alone what an earlier word has decided.
+// A counter under those that are known to precede that change is for an earlier one.
 func (u Succession) Decide(r table.Row, change *api.KeyChange, nowMs int64) (decided bool) {
 	all := u.s.formerKeys[r]
 	last := len(all) - 1
-	for last >= 0 && all[last].UntilMs == BackedUp {
+	for last >= 0 && (all[last].UntilMs == BackedUp || change.GetFcnt() > 0 && change.GetFcnt() < all[last].Below) {
 		last--
 	}
 	if last < 0 {
