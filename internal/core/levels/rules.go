@@ -73,7 +73,7 @@ const (
 // The sixth level's rules.
 const (
 	DisabledSessions  Rule = Sixth // a disabled device's new session is stored
-	FormerAppSKeys    Rule = Sixth // what it sent is decrypted with the AppSKey that it had then
+	FormerAppSKeys    Rule = Sixth // a frame from before a change of its AppSKey waits until it is known which it has
 	MergedPasses      Rule = Sixth // a second pass that waits for an absent replica is merged with the next
 	SeparateDoubts    Rule = Sixth // spans in doubt are never joined across confirmed readings, and a subscription with too many waits
 	DatedErasures     Rule = Sixth // a handover keeps its time of day, no mark shrinks, and a repeated erasure spares what was heard later
