@@ -15,26 +15,49 @@ import (
 	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
-func TestACommitThatIsHeldUpStoresNothingThatWasErasedMeanwhile(t *testing.T) {
-	t.Parallel()
+// storedAfterErasure erases meters and deletes their rows while a transaction waits, which hold and release see to. It counts the rows that come all the same.
+func storedAfterErasure(t *testing.T, waitEvent string, hold, release []string) int {
 	c, db := startCluster(t), startPostgres(t)
 	c.forward("postgres", db.url)
-	db.exec(`CREATE FUNCTION hold() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN PERFORM pg_advisory_xact_lock(7, 7); RETURN NULL; END$$;
-		CREATE CONSTRAINT TRIGGER hold AFTER INSERT ON reweave_readings INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION hold()`)
+	send := c.fiveMeters()
+	send(0)
+	await.Until(t, "the first readings, and their partition", func() bool { return db.stored() == 5 })
 	check(db.with(func(ctx context.Context, owner *pgx.Conn) error {
-		must(owner.Exec(ctx, "BEGIN; SELECT pg_advisory_xact_lock(7, 7)"))
-		c.fiveMeters()(0)
-		await.Until(t, "a commit to wait", func() bool {
-			return db.count("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'advisory'") > 0
+		for _, statement := range hold {
+			must(owner.Exec(ctx, statement))
+		}
+		send(1)
+		await.Until(t, "a transaction to wait", func() bool {
+			return db.count("SELECT count(*) FROM pg_stat_activity WHERE wait_event = '"+waitEvent+"'") > 0
 		})
 		c.erase(5)
 		time.Sleep(forward.TrustedFor)
-		_, err := owner.Exec(ctx, "DELETE FROM reweave_readings; COMMIT")
-		return err
+		must(owner.Exec(ctx, "DELETE FROM reweave_readings"))
+		for _, statement := range release {
+			must(owner.Exec(ctx, statement))
+		}
+		return nil
 	}))
 	await.Until(t, "every reading", func() bool { return c.unconfirmed("postgres") == 0 })
+	return db.count("SELECT count(*) FROM reweave_readings")
+}
+
+func TestADeferredTriggerLetsInNothingThatWasErasedMeanwhile(t *testing.T) {
+	t.Parallel()
+	hold := []string{`CREATE FUNCTION hold() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN PERFORM pg_advisory_xact_lock(7, 7); RETURN NULL; END$$;
+		CREATE CONSTRAINT TRIGGER hold AFTER INSERT ON reweave_readings INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION hold()`, "SELECT pg_advisory_lock(7, 7)"}
+	if n := storedAfterErasure(t, "advisory", hold, []string{"SELECT pg_advisory_unlock(7, 7)"}); n > 0 {
+		t.Errorf("%d readings were stored after their erasure", n)
+	}
+}
+
+func TestACommitThatIsHeldUpStoresNothingThatWasErasedMeanwhile(t *testing.T) {
+	t.Parallel()
+	const reload = "SELECT pg_reload_conf()"
+	hold := []string{"SET synchronous_commit = local", "ALTER SYSTEM SET synchronous_standby_names = 'away'", reload}
+	n := storedAfterErasure(t, "SyncRep", hold, []string{"ALTER SYSTEM RESET synchronous_standby_names", reload})
 	knownbug.Expect(t, "held-commit-outlasts-erasure", func() error {
-		if n := db.count("SELECT count(*) FROM reweave_readings"); n > 0 {
+		if n > 0 {
 			return fmt.Errorf("%d readings were stored after their erasure", n)
 		}
 		return nil

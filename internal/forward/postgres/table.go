@@ -431,6 +431,10 @@ func (c *connection) insert(ctx context.Context, read client.Cursors, batches []
 		if err := c.moveCursors(ctx, tx, moved, stamp); err != nil {
 			return err
 		}
+		// The owner's deferred triggers could otherwise hold the commit up for any time after the last check for erasure.
+		if _, err := tx.Exec(ctx, "SET CONSTRAINTS ALL IMMEDIATE"); err != nil {
+			return err
+		}
 		return forward.MayCommit(ctx)
 	})
 	if err != nil {
