@@ -45,6 +45,29 @@ func TestTablesWithTheSameOidsInAnotherInstanceAreNew(t *testing.T) {
 	check(checkTables(t, table))
 }
 
+// psql gives no name that would show it at work, and this role may not see the instances' identifiers.
+func TestTablesThatADumpHasBroughtAreNewThoughNothingElseShowsIt(t *testing.T) {
+	t.Parallel()
+	lost, next := startPostgres(t), startPostgres(t)
+	for _, db := range []*database{lost, next} {
+		connectTable(t, db.url)
+		db.exec(`CREATE ROLE writer LOGIN; GRANT ALL ON ALL TABLES IN SCHEMA public TO writer; REVOKE ALL ON FUNCTION pg_control_system FROM PUBLIC;
+			ALTER TABLE reweave_readings_cursors DROP CONSTRAINT reweave_readings_cursors_pkey, ADD PRIMARY KEY (shard)`) // after the rows, as a dump does
+	}
+	const oid = "SELECT oid::bigint FROM pg_constraint WHERE conname = 'reweave_readings_cursors_pkey'"
+	if lost.count(oid) != next.count(oid) {
+		t.Fatal("the instances gave different oids")
+	}
+	bill := trigger("AFTER INSERT", "reweave_readings", "RETURN NULL;")
+	lost.exec("%s", bill)
+	table := must(postgres.New(strings.TrimSuffix(lost.writerURL(), "/postgres")+","+strings.TrimPrefix(next.url, "postgres://test@"), "reweave_readings"))
+	check(checkTables(t, table))
+	lost.crash(t)
+	expectRefusal(t, checkTables(t, table), "lacks its trigger owners")
+	next.exec("%s", bill)
+	check(checkTables(t, table))
+}
+
 // An instance that was copied from an image has that one's identifier, and so looks as if it had only restarted.
 func TestARestartAwaitsPgRestoreButNoDroppedTrigger(t *testing.T) {
 	t.Parallel()

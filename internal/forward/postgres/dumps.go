@@ -80,13 +80,17 @@ func (t *Table) checkRestored(ctx context.Context, tx pgx.Tx) error {
 		return err
 	}
 	restarted := !found.started.Equal(t.setup.started)
+	var dumped bool
 	if restarted {
 		if err := readInstance(ctx, tx, &found.instance); err != nil {
 			return err
 		}
+		if err := t.readDumped(ctx, tx, &dumped); err != nil {
+			return err
+		}
 	}
 	moved := t.setup.instance != 0 && found.instance != t.setup.instance
-	if remade := moved || found.identity != t.setup.identity; remade || restarted || found.file != t.setup.file {
+	if remade := moved || dumped || found.identity != t.setup.identity; remade || restarted || found.file != t.setup.file {
 		var restoring bool
 		if err := tx.QueryRow(ctx, restoringQuery).Scan(&restoring); err != nil {
 			return err
@@ -113,4 +117,16 @@ func readInstance(ctx context.Context, tx pgx.Tx, identifier *int64) error {
 		return err
 	}
 	return tx.QueryRow(ctx, "SELECT system_identifier FROM pg_control_system()").Scan(identifier)
+}
+
+// readDumped finds whether the cursors are as a dump has brought them, which shows even where oids and identifiers do not.
+// A dump adds their key after their rows, whereas any row that a forwarder has written is no older than the key.
+func (t *Table) readDumped(ctx context.Context, tx pgx.Tx, dumped *bool) error {
+	const keyQuery = `SELECT min(age(k.xmin)) FROM pg_constraint k JOIN pg_class c ON c.oid = k.conrelid
+WHERE c.oid = to_regclass($1) AND k.contype = 'p' AND c.relkind = 'r' AND has_table_privilege(c.oid, 'SELECT')`
+	var keyAge *int32
+	if err := tx.QueryRow(ctx, keyQuery, t.cursors.Sanitize()).Scan(&keyAge); err != nil || keyAge == nil {
+		return err
+	}
+	return tx.QueryRow(ctx, "SELECT bool_and(age(xmin) > $1) IS TRUE FROM "+t.cursors.Sanitize(), *keyAge).Scan(dumped)
 }
