@@ -1514,6 +1514,104 @@ func (x *FindCopiesResponse) GetVerdicts() []*Verdict {
 	return nil
 }
 
+type FindReadableRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindReadableRequest) Reset() {
+	*x = FindReadableRequest{}
+	mi := &file_feed_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindReadableRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindReadableRequest) ProtoMessage() {}
+
+func (x *FindReadableRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindReadableRequest.ProtoReflect.Descriptor instead.
+func (*FindReadableRequest) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *FindReadableRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *FindReadableRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+type FindReadableResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first offset, of `from` and those after it, that the replica has not lost. It may be the feed's end.
+	// It is absent if the node cannot tell, as when its disk does not answer.
+	Offset        *uint64 `protobuf:"varint,1,opt,name=offset,proto3,oneof" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindReadableResponse) Reset() {
+	*x = FindReadableResponse{}
+	mi := &file_feed_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindReadableResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindReadableResponse) ProtoMessage() {}
+
+func (x *FindReadableResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindReadableResponse.ProtoReflect.Descriptor instead.
+func (*FindReadableResponse) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *FindReadableResponse) GetOffset() uint64 {
+	if x != nil && x.Offset != nil {
+		return *x.Offset
+	}
+	return 0
+}
+
 type ReadingName struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -1524,7 +1622,7 @@ type ReadingName struct {
 
 func (x *ReadingName) Reset() {
 	*x = ReadingName{}
-	mi := &file_feed_proto_msgTypes[13]
+	mi := &file_feed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1634,7 @@ func (x *ReadingName) String() string {
 func (*ReadingName) ProtoMessage() {}
 
 func (x *ReadingName) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[13]
+	mi := &file_feed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1647,7 @@ func (x *ReadingName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadingName.ProtoReflect.Descriptor instead.
 func (*ReadingName) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{13}
+	return file_feed_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadingName) GetSession() uint64 {
@@ -1574,7 +1672,7 @@ type GetConsumerTicketRequest struct {
 
 func (x *GetConsumerTicketRequest) Reset() {
 	*x = GetConsumerTicketRequest{}
-	mi := &file_feed_proto_msgTypes[14]
+	mi := &file_feed_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1684,7 @@ func (x *GetConsumerTicketRequest) String() string {
 func (*GetConsumerTicketRequest) ProtoMessage() {}
 
 func (x *GetConsumerTicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[14]
+	mi := &file_feed_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1697,7 @@ func (x *GetConsumerTicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsumerTicketRequest.ProtoReflect.Descriptor instead.
 func (*GetConsumerTicketRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{14}
+	return file_feed_proto_rawDescGZIP(), []int{16}
 }
 
 type ConsumerTicket struct {
@@ -1612,7 +1710,7 @@ type ConsumerTicket struct {
 
 func (x *ConsumerTicket) Reset() {
 	*x = ConsumerTicket{}
-	mi := &file_feed_proto_msgTypes[15]
+	mi := &file_feed_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1722,7 @@ func (x *ConsumerTicket) String() string {
 func (*ConsumerTicket) ProtoMessage() {}
 
 func (x *ConsumerTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[15]
+	mi := &file_feed_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1735,7 @@ func (x *ConsumerTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerTicket.ProtoReflect.Descriptor instead.
 func (*ConsumerTicket) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{15}
+	return file_feed_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ConsumerTicket) GetTicket() []byte {
@@ -1665,7 +1763,7 @@ type ConsumerRequest struct {
 
 func (x *ConsumerRequest) Reset() {
 	*x = ConsumerRequest{}
-	mi := &file_feed_proto_msgTypes[16]
+	mi := &file_feed_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1775,7 @@ func (x *ConsumerRequest) String() string {
 func (*ConsumerRequest) ProtoMessage() {}
 
 func (x *ConsumerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[16]
+	mi := &file_feed_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1788,7 @@ func (x *ConsumerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerRequest.ProtoReflect.Descriptor instead.
 func (*ConsumerRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{16}
+	return file_feed_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ConsumerRequest) GetName() string {
@@ -1756,7 +1854,7 @@ type Consumer struct {
 
 func (x *Consumer) Reset() {
 	*x = Consumer{}
-	mi := &file_feed_proto_msgTypes[17]
+	mi := &file_feed_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1866,7 @@ func (x *Consumer) String() string {
 func (*Consumer) ProtoMessage() {}
 
 func (x *Consumer) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[17]
+	mi := &file_feed_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1879,7 @@ func (x *Consumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consumer.ProtoReflect.Descriptor instead.
 func (*Consumer) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{17}
+	return file_feed_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Consumer) GetName() string {
@@ -1861,7 +1959,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_feed_proto_msgTypes[18]
+	mi := &file_feed_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +1971,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[18]
+	mi := &file_feed_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +1984,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{18}
+	return file_feed_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ConfirmRequest) GetName() string {
@@ -1925,7 +2023,7 @@ type ConfirmResponse struct {
 
 func (x *ConfirmResponse) Reset() {
 	*x = ConfirmResponse{}
-	mi := &file_feed_proto_msgTypes[19]
+	mi := &file_feed_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2035,7 @@ func (x *ConfirmResponse) String() string {
 func (*ConfirmResponse) ProtoMessage() {}
 
 func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[19]
+	mi := &file_feed_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2048,7 @@ func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{19}
+	return file_feed_proto_rawDescGZIP(), []int{21}
 }
 
 type SubscribeRequest struct {
@@ -1979,7 +2077,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_feed_proto_msgTypes[20]
+	mi := &file_feed_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2089,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[20]
+	mi := &file_feed_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2102,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{20}
+	return file_feed_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SubscribeRequest) GetName() string {
@@ -2067,7 +2165,7 @@ type ReplayRequest struct {
 
 func (x *ReplayRequest) Reset() {
 	*x = ReplayRequest{}
-	mi := &file_feed_proto_msgTypes[21]
+	mi := &file_feed_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2177,7 @@ func (x *ReplayRequest) String() string {
 func (*ReplayRequest) ProtoMessage() {}
 
 func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[21]
+	mi := &file_feed_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2190,7 @@ func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayRequest.ProtoReflect.Descriptor instead.
 func (*ReplayRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{21}
+	return file_feed_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplayRequest) GetSpan() *Span {
@@ -2123,7 +2221,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_feed_proto_msgTypes[22]
+	mi := &file_feed_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2233,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[22]
+	mi := &file_feed_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2246,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{22}
+	return file_feed_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SettleRequest) GetName() string {
@@ -2187,7 +2285,7 @@ type SettleResponse struct {
 
 func (x *SettleResponse) Reset() {
 	*x = SettleResponse{}
-	mi := &file_feed_proto_msgTypes[23]
+	mi := &file_feed_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2297,7 @@ func (x *SettleResponse) String() string {
 func (*SettleResponse) ProtoMessage() {}
 
 func (x *SettleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[23]
+	mi := &file_feed_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2310,7 @@ func (x *SettleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleResponse.ProtoReflect.Descriptor instead.
 func (*SettleResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{23}
+	return file_feed_proto_rawDescGZIP(), []int{25}
 }
 
 type ReleaseRequest struct {
@@ -2226,7 +2324,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_feed_proto_msgTypes[24]
+	mi := &file_feed_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2336,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[24]
+	mi := &file_feed_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2349,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{24}
+	return file_feed_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReleaseRequest) GetName() string {
@@ -2283,7 +2381,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_feed_proto_msgTypes[25]
+	mi := &file_feed_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2393,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[25]
+	mi := &file_feed_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2406,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{25}
+	return file_feed_proto_rawDescGZIP(), []int{27}
 }
 
 // Forwarder is what one process says of itself.
@@ -2347,7 +2445,7 @@ type Forwarder struct {
 
 func (x *Forwarder) Reset() {
 	*x = Forwarder{}
-	mi := &file_feed_proto_msgTypes[26]
+	mi := &file_feed_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2457,7 @@ func (x *Forwarder) String() string {
 func (*Forwarder) ProtoMessage() {}
 
 func (x *Forwarder) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[26]
+	mi := &file_feed_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2470,7 @@ func (x *Forwarder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarder.ProtoReflect.Descriptor instead.
 func (*Forwarder) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{26}
+	return file_feed_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Forwarder) GetName() string {
@@ -2482,7 +2580,7 @@ type Forwarders struct {
 
 func (x *Forwarders) Reset() {
 	*x = Forwarders{}
-	mi := &file_feed_proto_msgTypes[27]
+	mi := &file_feed_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2494,7 +2592,7 @@ func (x *Forwarders) String() string {
 func (*Forwarders) ProtoMessage() {}
 
 func (x *Forwarders) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[27]
+	mi := &file_feed_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2507,7 +2605,7 @@ func (x *Forwarders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarders.ProtoReflect.Descriptor instead.
 func (*Forwarders) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{27}
+	return file_feed_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Forwarders) GetOthers() []*Forwarder {
@@ -2650,7 +2748,13 @@ const file_feed_proto_rawDesc = "" +
 	"\breadings\x18\x02 \x03(\v2\x17.reweave.v1.ReadingNameR\breadings\x12\"\n" +
 	"\rsince_unix_ms\x18\x03 \x01(\x03R\vsinceUnixMs\"E\n" +
 	"\x12FindCopiesResponse\x12/\n" +
-	"\bverdicts\x18\x01 \x03(\v2\x13.reweave.v1.VerdictR\bverdicts\";\n" +
+	"\bverdicts\x18\x01 \x03(\v2\x13.reweave.v1.VerdictR\bverdicts\"?\n" +
+	"\x13FindReadableRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\">\n" +
+	"\x14FindReadableResponse\x12\x1b\n" +
+	"\x06offset\x18\x01 \x01(\x04H\x00R\x06offset\x88\x01\x01B\t\n" +
+	"\a_offset\";\n" +
 	"\vReadingName\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
 	"\x04fcnt\x18\x02 \x01(\rR\x04fcnt\"\x1a\n" +
@@ -2752,13 +2856,14 @@ const file_feed_proto_rawDesc = "" +
 	"\x12\x16\n" +
 	"\x12REASON_UNCONFIRMED\x10\v\x12\x17\n" +
 	"\x13REASON_KEY_IN_DOUBT\x10\f\x12\x17\n" +
-	"\x13REASON_ONLY_IF_KEPT\x10\r2\xc9\a\n" +
+	"\x13REASON_ONLY_IF_KEPT\x10\r2\x9c\b\n" +
 	"\x04Feed\x12C\n" +
 	"\vGetTopology\x12\x1e.reweave.v1.GetTopologyRequest\x1a\x14.reweave.v1.Topology\x12C\n" +
 	"\fReadReadings\x12\x17.reweave.v1.ReadRequest\x1a\x18.reweave.v1.ReadingBatch0\x01\x12C\n" +
 	"\fReadVerdicts\x12\x17.reweave.v1.ReadRequest\x1a\x18.reweave.v1.VerdictBatch0\x01\x12K\n" +
 	"\n" +
-	"FindCopies\x12\x1d.reweave.v1.FindCopiesRequest\x1a\x1e.reweave.v1.FindCopiesResponse\x12U\n" +
+	"FindCopies\x12\x1d.reweave.v1.FindCopiesRequest\x1a\x1e.reweave.v1.FindCopiesResponse\x12Q\n" +
+	"\fFindReadable\x12\x1f.reweave.v1.FindReadableRequest\x1a .reweave.v1.FindReadableResponse\x12U\n" +
 	"\x11GetConsumerTicket\x12$.reweave.v1.GetConsumerTicketRequest\x1a\x1a.reweave.v1.ConsumerTicket\x12=\n" +
 	"\bRegister\x12\x1b.reweave.v1.ConsumerRequest\x1a\x14.reweave.v1.Consumer\x12?\n" +
 	"\n" +
@@ -2784,7 +2889,7 @@ func file_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_feed_proto_goTypes = []any{
 	(Profile)(0),                     // 0: reweave.v1.Profile
 	(Outcome)(0),                     // 1: reweave.v1.Outcome
@@ -2802,24 +2907,26 @@ var file_feed_proto_goTypes = []any{
 	(*Verdict)(nil),                  // 13: reweave.v1.Verdict
 	(*FindCopiesRequest)(nil),        // 14: reweave.v1.FindCopiesRequest
 	(*FindCopiesResponse)(nil),       // 15: reweave.v1.FindCopiesResponse
-	(*ReadingName)(nil),              // 16: reweave.v1.ReadingName
-	(*GetConsumerTicketRequest)(nil), // 17: reweave.v1.GetConsumerTicketRequest
-	(*ConsumerTicket)(nil),           // 18: reweave.v1.ConsumerTicket
-	(*ConsumerRequest)(nil),          // 19: reweave.v1.ConsumerRequest
-	(*Consumer)(nil),                 // 20: reweave.v1.Consumer
-	(*ConfirmRequest)(nil),           // 21: reweave.v1.ConfirmRequest
-	(*ConfirmResponse)(nil),          // 22: reweave.v1.ConfirmResponse
-	(*SubscribeRequest)(nil),         // 23: reweave.v1.SubscribeRequest
-	(*ReplayRequest)(nil),            // 24: reweave.v1.ReplayRequest
-	(*SettleRequest)(nil),            // 25: reweave.v1.SettleRequest
-	(*SettleResponse)(nil),           // 26: reweave.v1.SettleResponse
-	(*ReleaseRequest)(nil),           // 27: reweave.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),          // 28: reweave.v1.ReleaseResponse
-	(*Forwarder)(nil),                // 29: reweave.v1.Forwarder
-	(*Forwarders)(nil),               // 30: reweave.v1.Forwarders
-	(*Report)(nil),                   // 31: reweave.v1.Report
-	(*Forgotten)(nil),                // 32: reweave.v1.Forgotten
-	(*Topology)(nil),                 // 33: reweave.v1.Topology
+	(*FindReadableRequest)(nil),      // 16: reweave.v1.FindReadableRequest
+	(*FindReadableResponse)(nil),     // 17: reweave.v1.FindReadableResponse
+	(*ReadingName)(nil),              // 18: reweave.v1.ReadingName
+	(*GetConsumerTicketRequest)(nil), // 19: reweave.v1.GetConsumerTicketRequest
+	(*ConsumerTicket)(nil),           // 20: reweave.v1.ConsumerTicket
+	(*ConsumerRequest)(nil),          // 21: reweave.v1.ConsumerRequest
+	(*Consumer)(nil),                 // 22: reweave.v1.Consumer
+	(*ConfirmRequest)(nil),           // 23: reweave.v1.ConfirmRequest
+	(*ConfirmResponse)(nil),          // 24: reweave.v1.ConfirmResponse
+	(*SubscribeRequest)(nil),         // 25: reweave.v1.SubscribeRequest
+	(*ReplayRequest)(nil),            // 26: reweave.v1.ReplayRequest
+	(*SettleRequest)(nil),            // 27: reweave.v1.SettleRequest
+	(*SettleResponse)(nil),           // 28: reweave.v1.SettleResponse
+	(*ReleaseRequest)(nil),           // 29: reweave.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),          // 30: reweave.v1.ReleaseResponse
+	(*Forwarder)(nil),                // 31: reweave.v1.Forwarder
+	(*Forwarders)(nil),               // 32: reweave.v1.Forwarders
+	(*Report)(nil),                   // 33: reweave.v1.Report
+	(*Forgotten)(nil),                // 34: reweave.v1.Forgotten
+	(*Topology)(nil),                 // 35: reweave.v1.Topology
 }
 var file_feed_proto_depIdxs = []int32{
 	4,  // 0: reweave.v1.ReadRequest.cursors:type_name -> reweave.v1.Cursor
@@ -2829,54 +2936,56 @@ var file_feed_proto_depIdxs = []int32{
 	0,  // 4: reweave.v1.Reading.profile:type_name -> reweave.v1.Profile
 	11, // 5: reweave.v1.Reading.receptions:type_name -> reweave.v1.Reception
 	10, // 6: reweave.v1.Reading.pause:type_name -> reweave.v1.Pause
-	31, // 7: reweave.v1.Reception.report:type_name -> reweave.v1.Report
+	33, // 7: reweave.v1.Reception.report:type_name -> reweave.v1.Report
 	13, // 8: reweave.v1.VerdictBatch.verdicts:type_name -> reweave.v1.Verdict
-	31, // 9: reweave.v1.Verdict.report:type_name -> reweave.v1.Report
+	33, // 9: reweave.v1.Verdict.report:type_name -> reweave.v1.Report
 	1,  // 10: reweave.v1.Verdict.outcome:type_name -> reweave.v1.Outcome
 	2,  // 11: reweave.v1.Verdict.reason:type_name -> reweave.v1.Reason
-	16, // 12: reweave.v1.FindCopiesRequest.readings:type_name -> reweave.v1.ReadingName
+	18, // 12: reweave.v1.FindCopiesRequest.readings:type_name -> reweave.v1.ReadingName
 	13, // 13: reweave.v1.FindCopiesResponse.verdicts:type_name -> reweave.v1.Verdict
 	5,  // 14: reweave.v1.Consumer.unconfirmed:type_name -> reweave.v1.Span
 	5,  // 15: reweave.v1.Consumer.in_doubt:type_name -> reweave.v1.Span
 	5,  // 16: reweave.v1.Consumer.outstanding:type_name -> reweave.v1.Span
-	32, // 17: reweave.v1.Consumer.forgotten:type_name -> reweave.v1.Forgotten
+	34, // 17: reweave.v1.Consumer.forgotten:type_name -> reweave.v1.Forgotten
 	4,  // 18: reweave.v1.ConfirmRequest.cursors:type_name -> reweave.v1.Cursor
 	4,  // 19: reweave.v1.ConfirmRequest.began:type_name -> reweave.v1.Cursor
 	4,  // 20: reweave.v1.SubscribeRequest.resume:type_name -> reweave.v1.Cursor
 	5,  // 21: reweave.v1.ReplayRequest.span:type_name -> reweave.v1.Span
 	5,  // 22: reweave.v1.SettleRequest.spans:type_name -> reweave.v1.Span
 	4,  // 23: reweave.v1.ReleaseRequest.cursors:type_name -> reweave.v1.Cursor
-	29, // 24: reweave.v1.Forwarders.others:type_name -> reweave.v1.Forwarder
+	31, // 24: reweave.v1.Forwarders.others:type_name -> reweave.v1.Forwarder
 	3,  // 25: reweave.v1.Feed.GetTopology:input_type -> reweave.v1.GetTopologyRequest
 	6,  // 26: reweave.v1.Feed.ReadReadings:input_type -> reweave.v1.ReadRequest
 	6,  // 27: reweave.v1.Feed.ReadVerdicts:input_type -> reweave.v1.ReadRequest
 	14, // 28: reweave.v1.Feed.FindCopies:input_type -> reweave.v1.FindCopiesRequest
-	17, // 29: reweave.v1.Feed.GetConsumerTicket:input_type -> reweave.v1.GetConsumerTicketRequest
-	19, // 30: reweave.v1.Feed.Register:input_type -> reweave.v1.ConsumerRequest
-	19, // 31: reweave.v1.Feed.Unregister:input_type -> reweave.v1.ConsumerRequest
-	19, // 32: reweave.v1.Feed.GetConsumer:input_type -> reweave.v1.ConsumerRequest
-	21, // 33: reweave.v1.Feed.Confirm:input_type -> reweave.v1.ConfirmRequest
-	23, // 34: reweave.v1.Feed.Subscribe:input_type -> reweave.v1.SubscribeRequest
-	24, // 35: reweave.v1.Feed.Replay:input_type -> reweave.v1.ReplayRequest
-	25, // 36: reweave.v1.Feed.Settle:input_type -> reweave.v1.SettleRequest
-	27, // 37: reweave.v1.Feed.Release:input_type -> reweave.v1.ReleaseRequest
-	29, // 38: reweave.v1.Feed.Attend:input_type -> reweave.v1.Forwarder
-	33, // 39: reweave.v1.Feed.GetTopology:output_type -> reweave.v1.Topology
-	8,  // 40: reweave.v1.Feed.ReadReadings:output_type -> reweave.v1.ReadingBatch
-	12, // 41: reweave.v1.Feed.ReadVerdicts:output_type -> reweave.v1.VerdictBatch
-	15, // 42: reweave.v1.Feed.FindCopies:output_type -> reweave.v1.FindCopiesResponse
-	18, // 43: reweave.v1.Feed.GetConsumerTicket:output_type -> reweave.v1.ConsumerTicket
-	20, // 44: reweave.v1.Feed.Register:output_type -> reweave.v1.Consumer
-	20, // 45: reweave.v1.Feed.Unregister:output_type -> reweave.v1.Consumer
-	20, // 46: reweave.v1.Feed.GetConsumer:output_type -> reweave.v1.Consumer
-	22, // 47: reweave.v1.Feed.Confirm:output_type -> reweave.v1.ConfirmResponse
-	8,  // 48: reweave.v1.Feed.Subscribe:output_type -> reweave.v1.ReadingBatch
-	8,  // 49: reweave.v1.Feed.Replay:output_type -> reweave.v1.ReadingBatch
-	26, // 50: reweave.v1.Feed.Settle:output_type -> reweave.v1.SettleResponse
-	28, // 51: reweave.v1.Feed.Release:output_type -> reweave.v1.ReleaseResponse
-	30, // 52: reweave.v1.Feed.Attend:output_type -> reweave.v1.Forwarders
-	39, // [39:53] is the sub-list for method output_type
-	25, // [25:39] is the sub-list for method input_type
+	16, // 29: reweave.v1.Feed.FindReadable:input_type -> reweave.v1.FindReadableRequest
+	19, // 30: reweave.v1.Feed.GetConsumerTicket:input_type -> reweave.v1.GetConsumerTicketRequest
+	21, // 31: reweave.v1.Feed.Register:input_type -> reweave.v1.ConsumerRequest
+	21, // 32: reweave.v1.Feed.Unregister:input_type -> reweave.v1.ConsumerRequest
+	21, // 33: reweave.v1.Feed.GetConsumer:input_type -> reweave.v1.ConsumerRequest
+	23, // 34: reweave.v1.Feed.Confirm:input_type -> reweave.v1.ConfirmRequest
+	25, // 35: reweave.v1.Feed.Subscribe:input_type -> reweave.v1.SubscribeRequest
+	26, // 36: reweave.v1.Feed.Replay:input_type -> reweave.v1.ReplayRequest
+	27, // 37: reweave.v1.Feed.Settle:input_type -> reweave.v1.SettleRequest
+	29, // 38: reweave.v1.Feed.Release:input_type -> reweave.v1.ReleaseRequest
+	31, // 39: reweave.v1.Feed.Attend:input_type -> reweave.v1.Forwarder
+	35, // 40: reweave.v1.Feed.GetTopology:output_type -> reweave.v1.Topology
+	8,  // 41: reweave.v1.Feed.ReadReadings:output_type -> reweave.v1.ReadingBatch
+	12, // 42: reweave.v1.Feed.ReadVerdicts:output_type -> reweave.v1.VerdictBatch
+	15, // 43: reweave.v1.Feed.FindCopies:output_type -> reweave.v1.FindCopiesResponse
+	17, // 44: reweave.v1.Feed.FindReadable:output_type -> reweave.v1.FindReadableResponse
+	20, // 45: reweave.v1.Feed.GetConsumerTicket:output_type -> reweave.v1.ConsumerTicket
+	22, // 46: reweave.v1.Feed.Register:output_type -> reweave.v1.Consumer
+	22, // 47: reweave.v1.Feed.Unregister:output_type -> reweave.v1.Consumer
+	22, // 48: reweave.v1.Feed.GetConsumer:output_type -> reweave.v1.Consumer
+	24, // 49: reweave.v1.Feed.Confirm:output_type -> reweave.v1.ConfirmResponse
+	8,  // 50: reweave.v1.Feed.Subscribe:output_type -> reweave.v1.ReadingBatch
+	8,  // 51: reweave.v1.Feed.Replay:output_type -> reweave.v1.ReadingBatch
+	28, // 52: reweave.v1.Feed.Settle:output_type -> reweave.v1.SettleResponse
+	30, // 53: reweave.v1.Feed.Release:output_type -> reweave.v1.ReleaseResponse
+	32, // 54: reweave.v1.Feed.Attend:output_type -> reweave.v1.Forwarders
+	40, // [40:55] is the sub-list for method output_type
+	25, // [25:40] is the sub-list for method input_type
 	25, // [25:25] is the sub-list for extension type_name
 	25, // [25:25] is the sub-list for extension extendee
 	0,  // [0:25] is the sub-list for field type_name
@@ -2892,13 +3001,14 @@ func file_feed_proto_init() {
 	file_feed_proto_msgTypes[5].OneofWrappers = []any{}
 	file_feed_proto_msgTypes[6].OneofWrappers = []any{}
 	file_feed_proto_msgTypes[9].OneofWrappers = []any{}
+	file_feed_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	Feed_ReadReadings_FullMethodName      = "/reweave.v1.Feed/ReadReadings"
 	Feed_ReadVerdicts_FullMethodName      = "/reweave.v1.Feed/ReadVerdicts"
 	Feed_FindCopies_FullMethodName        = "/reweave.v1.Feed/FindCopies"
+	Feed_FindReadable_FullMethodName      = "/reweave.v1.Feed/FindReadable"
 	Feed_GetConsumerTicket_FullMethodName = "/reweave.v1.Feed/GetConsumerTicket"
 	Feed_Register_FullMethodName          = "/reweave.v1.Feed/Register"
 	Feed_Unregister_FullMethodName        = "/reweave.v1.Feed/Unregister"
@@ -65,6 +66,8 @@ type FeedClient interface {
 	// FindCopies looks up in one shard's verdicts which stations heard some readings.
 	// Like a stream, it is served only by a node that holds the shard.
 	FindCopies(ctx context.Context, in *FindCopiesRequest, opts ...grpc.CallOption) (*FindCopiesResponse, error)
+	// FindReadable says where a stretch of readings ends that this node's replica has lost. Another replica may have them.
+	FindReadable(ctx context.Context, in *FindReadableRequest, opts ...grpc.CallOption) (*FindReadableResponse, error)
 	// GetConsumerTicket dates the calls of Register, Unregister, Confirm and Settle
 	// that follow. One that is held up until a later call has removed its name, or for
 	// Unregister has registered it, changes nothing more and fails with ABORTED.
@@ -162,6 +165,16 @@ func (c *feedClient) FindCopies(ctx context.Context, in *FindCopiesRequest, opts
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(FindCopiesResponse)
 	err := c.cc.Invoke(ctx, Feed_FindCopies_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *feedClient) FindReadable(ctx context.Context, in *FindReadableRequest, opts ...grpc.CallOption) (*FindReadableResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FindReadableResponse)
+	err := c.cc.Invoke(ctx, Feed_FindReadable_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -319,6 +332,8 @@ type FeedServer interface {
 	// FindCopies looks up in one shard's verdicts which stations heard some readings.
 	// Like a stream, it is served only by a node that holds the shard.
 	FindCopies(context.Context, *FindCopiesRequest) (*FindCopiesResponse, error)
+	// FindReadable says where a stretch of readings ends that this node's replica has lost. Another replica may have them.
+	FindReadable(context.Context, *FindReadableRequest) (*FindReadableResponse, error)
 	// GetConsumerTicket dates the calls of Register, Unregister, Confirm and Settle
 	// that follow. One that is held up until a later call has removed its name, or for
 	// Unregister has registered it, changes nothing more and fails with ABORTED.
@@ -375,6 +390,9 @@ func (UnimplementedFeedServer) ReadVerdicts(*ReadRequest, grpc.ServerStreamingSe
 }
 func (UnimplementedFeedServer) FindCopies(context.Context, *FindCopiesRequest) (*FindCopiesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FindCopies not implemented")
+}
+func (UnimplementedFeedServer) FindReadable(context.Context, *FindReadableRequest) (*FindReadableResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindReadable not implemented")
 }
 func (UnimplementedFeedServer) GetConsumerTicket(context.Context, *GetConsumerTicketRequest) (*ConsumerTicket, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetConsumerTicket not implemented")
@@ -481,6 +499,24 @@ func _Feed_FindCopies_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(FeedServer).FindCopies(ctx, req.(*FindCopiesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Feed_FindReadable_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindReadableRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FeedServer).FindReadable(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Feed_FindReadable_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FeedServer).FindReadable(ctx, req.(*FindReadableRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -654,6 +690,10 @@ var Feed_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FindCopies",
 			Handler:    _Feed_FindCopies_Handler,
+		},
+		{
+			MethodName: "FindReadable",
+			Handler:    _Feed_FindReadable_Handler,
 		},
 		{
 			MethodName: "GetConsumerTicket",

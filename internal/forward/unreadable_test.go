@@ -2,13 +2,11 @@ package forward
 
 import (
 	"context"
-	"fmt"
 	"testing"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/store/numbering"
 )
 
@@ -18,14 +16,14 @@ func TestEveryBlockBetweenTwoLossesIsFound(t *testing.T) {
 	for _, sound := range []uint64{1, 33, 2048, 2049, 8000, base, base + 4000} {
 		got := firstSound(0, base+5000, func(offset uint64) error {
 			switch {
-			case sound <= offset && offset < sound+probeEvery:
+			case offset == sound:
 				return nil
 			case firstEraEnds <= offset && offset < base:
 				return status.Error(codes.OutOfRange, "no such offset")
 			}
 			return context.DeadlineExceeded
 		}, func() bool { return true })
-		if got < sound || got >= sound+probeEvery {
+		if got != sound {
 			t.Errorf("a block at %d was found at %d", sound, got)
 		}
 	}
@@ -39,12 +37,9 @@ func TestAShortBlockBetweenTwoLossesIsFound(t *testing.T) {
 		}
 		return context.DeadlineExceeded
 	}, func() bool { return true })
-	knownbug.Expect(t, "skip-overlooks-short-block", func() error {
-		if got >= soundEnd {
-			return fmt.Errorf("it would skip to %d, though %d-%d can be read", got, sound, soundEnd)
-		}
-		return nil
-	})
+	if got != sound {
+		t.Errorf("it would skip to %d, though %d-%d can be read", got, sound, soundEnd)
+	}
 }
 
 func TestSlowProbesGiveUpNoSoundReadings(t *testing.T) {

@@ -24,6 +24,7 @@ var permitted = func() map[string][]pki.Role {
 		api.Feed_ReadReadings_FullMethodName:      readers,
 		api.Feed_ReadVerdicts_FullMethodName:      readers,
 		api.Feed_FindCopies_FullMethodName:        readers,
+		api.Feed_FindReadable_FullMethodName:      readers,
 		api.Feed_GetConsumerTicket_FullMethodName: readers,
 		api.Feed_Register_FullMethodName:          readers,
 		api.Feed_Unregister_FullMethodName:        readers,

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"fmt"
 
 	"fernmoor.example/reweave/internal/store/numbering"
 )
@@ -78,4 +79,14 @@ func (r NumberedReader) Read(offset uint64) (Run, error) {
 	}
 	run.First, run.End = offset, offset+forks.Consecutive(run.First, run.End)
 	return run, nil
+}
+
+// Readable is Reader.Readable, and also passes over what has expired.
+func (r NumberedReader) Readable(offset uint64) (uint64, error) {
+	position, known := r.feed.Forks().Resume(offset)
+	if !known {
+		return 0, fmt.Errorf("offset %d is of another history", offset)
+	}
+	position, err := r.Reader.Readable(max(position, r.feed.feed.expired.Load()))
+	return r.feed.Forks().Offset(position), err
 }

@@ -51,14 +51,32 @@ func (f *Feed) Hung() bool { return f.reads.Longest(f.Process) >= timing.DiskHun
 // Read returns records from an offset on, at most a block of them, and none at
 // or past the end. They are valid until the next call.
 func (r *Reader) Read(offset uint64) (Run, error) {
+	run, _, err := r.search(offset)
+	return run, err
+}
+
+// Readable returns the first offset, from one on, whose record is neither damaged nor gone. That may be the feed's end.
+func (r *Reader) Readable(offset uint64) (uint64, error) {
+	for {
+		_, resumes, err := r.search(offset)
+		if resumes <= offset {
+			return offset, err
+		}
+		offset = resumes
+	}
+}
+
+// search is Read. If it finds that the record is damaged or gone, it also returns an offset up to which all are.
+func (r *Reader) search(offset uint64) (_ Run, resumes uint64, _ error) {
 	f := r.feed
 	f.mu.Lock()
 	if run, ok := r.fromMemory(offset); ok {
 		f.mu.Unlock()
 		r.window = nil
-		return run.from(offset), nil
+		return run.from(offset), 0, nil
 	}
 	low, high := f.first, f.written
+	resumes = f.oldestInMemory().first()
 	f.mu.Unlock()
 
 	// A reader that keeps up wants the last block, and one that lags the next.
@@ -76,7 +94,7 @@ func (r *Reader) Read(offset uint64) (Run, error) {
 				refused++
 			}
 			if r.patience > 0 && refused >= mostRefused {
-				return Run{}, err
+				return Run{}, 0, err
 			}
 			number++
 			b, err = r.block(number)
@@ -85,15 +103,25 @@ func (r *Reader) Read(offset uint64) (Run, error) {
 		case errors.Is(err, ErrExpired) || err == nil && offset >= b.end():
 			low = number + 1
 		case errors.Is(err, ErrCorrupt) || err == nil && offset < b.first():
-			high, damage = guess, failed
+			if high, damage = guess, failed; err == nil {
+				resumes = min(resumes, b.first())
+			}
 		case err != nil:
-			return Run{}, err
+			return Run{}, 0, err
 		default:
 			r.next, r.nextAt = number+1, b.end()
-			return b.records().from(offset), nil
+			return b.records().from(offset), 0, nil
 		}
 	}
-	return Run{}, cmp.Or(damage, ErrExpired)
+	return Run{}, resumes, cmp.Or(damage, ErrExpired)
+}
+
+// oldestInMemory needs the feed's lock.
+func (f *Feed) oldestInMemory() *page {
+	if len(f.tail) > 0 {
+		return f.tail[0]
+	}
+	return f.open
 }
 
 // Recent is Read, but passes over the records that are only on the disk, and so never waits.
@@ -101,11 +129,7 @@ func (r *Reader) Recent(offset uint64) Run {
 	f := r.feed
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	oldest := f.open
-	if len(f.tail) > 0 {
-		oldest = f.tail[0]
-	}
-	offset = max(offset, oldest.first())
+	offset = max(offset, f.oldestInMemory().first())
 	run, _ := r.fromMemory(offset)
 	return run.from(offset)
 }
@@ -240,13 +264,10 @@ func (r *Reader) awaitDisk(read func()) error {
 func (f *Feed) Oldest() (uint64, error) {
 	for {
 		f.mu.Lock()
-		first, onDisk, oldest := f.first, f.first < f.written, f.open.first()
+		first, onDisk, oldest := f.first, f.first < f.written, f.oldestInMemory().first()
 		if onDisk && f.oldestOf == first+1 {
 			defer f.mu.Unlock()
 			return f.oldest, nil
-		}
-		if len(f.tail) > 0 {
-			oldest = f.tail[0].first()
 		}
 		f.mu.Unlock()
 		if !onDisk {

@@ -54,4 +54,16 @@ func TestHolesAreJustWhatCannotBeRead(t *testing.T) {
 	if got := f.Holes(); !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
+	for _, hole := range want {
+		for _, from := range []uint64{hole.From, hole.From + 1, hole.To - 1, hole.To} {
+			if got, err := f.Numbered().NewReader().Readable(from); got != hole.To || err != nil {
+				t.Errorf("%v is lost, and from %d on it finds %d readable: %v", hole, from, got, err)
+			}
+		}
+		if before := hole.From - 1; hole.From > 0 {
+			if got, err := f.Numbered().NewReader().Readable(before); got != before || err != nil {
+				t.Errorf("%d can be read, and it finds %d: %v", before, got, err)
+			}
+		}
+	}
 }
