@@ -2158,7 +2158,9 @@ type ReplayRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Span  *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
 	// The caller passes over readings that have `erased` set, as every caller must.
-	PassesErased  bool `protobuf:"varint,2,opt,name=passes_erased,json=passesErased,proto3" json:"passes_erased,omitempty"`
+	PassesErased bool `protobuf:"varint,2,opt,name=passes_erased,json=passesErased,proto3" json:"passes_erased,omitempty"`
+	// Leave out the readings that have not been erased. Check those that come, since a node of release 0.6 leaves out none.
+	OnlyErased    bool `protobuf:"varint,70,opt,name=only_erased,json=onlyErased,proto3" json:"only_erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2203,6 +2205,13 @@ func (x *ReplayRequest) GetSpan() *Span {
 func (x *ReplayRequest) GetPassesErased() bool {
 	if x != nil {
 		return x.PassesErased
+	}
+	return false
+}
+
+func (x *ReplayRequest) GetOnlyErased() bool {
+	if x != nil {
+		return x.OnlyErased
 	}
 	return false
 }
@@ -2792,10 +2801,12 @@ const file_feed_proto_rawDesc = "" +
 	"\x06resume\x18\x04 \x03(\v2\x12.reweave.v1.CursorR\x06resume\x12\x1a\n" +
 	"\bstopping\x18\x05 \x01(\bR\bstopping\x12%\n" +
 	"\x0efollows_splits\x18\x06 \x01(\bR\rfollowsSplits\x12\x14\n" +
-	"\x05keeps\x18\a \x01(\bR\x05keeps\"Z\n" +
+	"\x05keeps\x18\a \x01(\bR\x05keeps\"{\n" +
 	"\rReplayRequest\x12$\n" +
 	"\x04span\x18\x01 \x01(\v2\x10.reweave.v1.SpanR\x04span\x12#\n" +
-	"\rpasses_erased\x18\x02 \x01(\bR\fpassesErased\"}\n" +
+	"\rpasses_erased\x18\x02 \x01(\bR\fpassesErased\x12\x1f\n" +
+	"\vonly_erased\x18F \x01(\bR\n" +
+	"onlyErased\"}\n" +
 	"\rSettleRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\x12\x16\n" +

@@ -1867,6 +1867,18 @@ func (m *ReplayRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OnlyErased {
+		i--
+		if m.OnlyErased {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.PassesErased {
 		i--
 		if m.PassesErased {
@@ -2956,6 +2968,9 @@ func (m *ReplayRequest) SizeVT() (n int) {
 	}
 	if m.PassesErased {
 		n += 2
+	}
+	if m.OnlyErased {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7449,6 +7464,26 @@ func (m *ReplayRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PassesErased = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyErased", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyErased = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -324,6 +324,15 @@ func (c Cursors) anyBelow(shards *shardmap.Map, shard int) bool {
 // Replay gives handle the readings of a span, in batches marked as a replay,
 // and returns nil at its end. Those that a sparse span leaves out come as erased.
 func (c *Client) Replay(ctx context.Context, span *api.Span, handle func(*api.ReadingBatch) error) error {
+	return c.replay(ctx, span, false, handle)
+}
+
+// ReplayErased is Replay, but leaves out the readings that have not been erased, unless a node is of release 0.6.
+func (c *Client) ReplayErased(ctx context.Context, span *api.Span, handle func(*api.ReadingBatch) error) error {
+	return c.replay(ctx, span, true, handle)
+}
+
+func (c *Client) replay(ctx context.Context, span *api.Span, onlyErased bool, handle func(*api.ReadingBatch) error) error {
 	shards, err := c.shardMap(ctx, span.Shard)
 	if err != nil {
 		return err
@@ -334,11 +343,11 @@ func (c *Client) Replay(ctx context.Context, span *api.Span, handle func(*api.Re
 	if span.From == span.To {
 		return nil
 	}
-	at := position{shard: span.Shard, next: span.From, known: true, begun: true}
+	at := position{shard: span.Shard, next: span.From, known: true, begun: true, sparse: onlyErased}
 	return unlessComplete(stream[api.ReadingBatch]{
 		shard: span.Shard,
 		open: func(ctx context.Context, ch *channel) (grpc.ServerStreamingClient[api.ReadingBatch], error) {
-			return api.NewFeedClient(ch).Replay(ctx, &api.ReplayRequest{Span: &api.Span{Shard: span.Shard, From: at.next, To: span.To, Sparse: span.Sparse}, PassesErased: true})
+			return api.NewFeedClient(ch).Replay(ctx, &api.ReplayRequest{Span: &api.Span{Shard: span.Shard, From: at.next, To: span.To, Sparse: span.Sparse}, PassesErased: true, OnlyErased: onlyErased})
 		},
 		take: func(b *api.ReadingBatch) error {
 			if news, err := at.advance(readingsExtent(b)); !news {

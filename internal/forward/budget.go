@@ -27,10 +27,20 @@ var ErrTimedOut = errors.New("the store's own time limit ended a transaction")
 type budget struct {
 	readings     int
 	smallerUntil time.Time
-	patience     time.Duration
+	// The link to the cluster may be too slow to check so many readings, and each further try drops all that was read ahead.
+	// That says nothing of the store, so the limit returns after leastUntil, however long its transactions take.
+	leastUntil time.Time
+	patience   time.Duration
 }
 
 func newBudget() budget { return budget{readings: 8 * leastCommit, patience: StorePatience} }
+
+func (b *budget) limit() int {
+	if time.Now().Before(b.leastUntil) {
+		return min(b.readings, leastCommit)
+	}
+	return b.readings
+}
 
 func (b *budget) waitLonger() { b.patience = min(2*b.patience, mostPatience) }
 
@@ -51,8 +61,8 @@ func (b *budget) note(last []*api.ReadingBatch, took time.Duration, failure erro
 	switch half := b.readings / 2; {
 	case errors.Is(failure, ErrTimedOut) && size > 0:
 		next, b.smallerUntil = max(1, min(next, half, size/2)), time.Now().Add(smallerFor)
-	case errors.Is(failure, errUnchecked): // the link to the cluster may be too slow to read so many again, and each further try drops all that was read ahead
-		next, b.smallerUntil = min(b.readings, leastCommit), time.Now().Add(smallerFor)
+	case errors.Is(failure, errUnchecked):
+		next, b.leastUntil = b.readings, time.Now().Add(smallerFor)
 	case failure != nil && size > half:
 		next, b.smallerUntil = min(next, b.readings, max(half, leastCommit)), time.Now().Add(smallerFor)
 	case failure != nil, time.Now().Before(b.smallerUntil):

@@ -61,7 +61,7 @@ func (s stalls) date(shard uint32, items []*Item, readAt, now time.Time) {
 	s.shards[shard] = stall{now, max(0, suspect-len(items))}
 }
 
-// ReadingFeed is client.Client.Replay.
+// ReadingFeed is client.Client.ReplayErased.
 type ReadingFeed func(context.Context, *api.Span, func(*api.ReadingBatch) error) error
 
 // ErasedIn returns the offsets of a span's erased readings, as far as it could read, and whether the cluster answered in time.
@@ -100,7 +100,7 @@ func Recheck(ctx context.Context, items []*Item) error {
 }
 
 func (s *Subscriber) reread(ctx context.Context, items []*Item) error {
-	return rereader{s.Client.Replay, s.Log, &s.rereadNote}.reread(ctx, items)
+	return rereader{s.Client.ReplayErased, s.Log, &s.rereadNote}.reread(ctx, items)
 }
 
 type rereader struct {

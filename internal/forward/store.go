@@ -274,7 +274,7 @@ func (f *storer) session(ctx context.Context, initial Initial) error {
 	f.Log.Info("forwarding", "consumer", f.Name, "to", f.store.String())
 	checker := f.Client.Apart() // since the backlog that is read ahead may fill the link
 	defer checker.Close()
-	f.feed = checker.Replay
+	f.feed = checker.ReplayErased
 	received := make(chan *api.ReadingBatch, uncommittedBatches)
 	all, ctx := errgroup.WithContext(ctx)
 	place := client.Place{Cursors: cursors, Eras: conn.Eras()}.Clone()
@@ -328,7 +328,7 @@ func (f *storer) write(ctx context.Context, conn StoreConn, read client.Cursors,
 	hole := approach{lost: f.lost, cursor: read[f.lost.GetShard()]}
 	waiting, filter := uncommitted{received: received, drainedAt: time.Now()}, repeatFilter{from: f.Source, conn: conn}
 	for pace := time.Tick(commitEvery); ; {
-		group, err := waiting.next(ctx, f.budget.readings)
+		group, err := waiting.next(ctx, f.budget.limit())
 		if err != nil {
 			return err
 		}
@@ -362,7 +362,7 @@ func (f *storer) write(ctx context.Context, conn StoreConn, read client.Cursors,
 		if hole.reached(group) {
 			return storeError{errors.New("it has come to the span that is to be skipped")} // which the next session does
 		}
-		if len(received) < uncommittedBatches/2 && count < f.budget.readings/2 {
+		if len(received) < uncommittedBatches/2 && count < f.budget.limit()/2 {
 			<-pace
 		}
 	}

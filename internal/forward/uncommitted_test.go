@@ -105,3 +105,17 @@ func TestATransactionShrinksUntilItsReadingsCanBeChecked(t *testing.T) {
 		}
 	})
 }
+
+func TestOneUnansweredCheckDoesNotSlowASlowStoreForGood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBudget()
+		before := b.limit()
+		b.note(nil, 0, errUnchecked)
+		for end := time.Now().Add(smallerFor); time.Now().Before(end); time.Sleep(2 * quickCommit) {
+			b.note([]*api.ReadingBatch{{Readings: make([]*api.Reading, b.limit())}}, 2*quickCommit, nil)
+		}
+		if b.limit() != before {
+			t.Errorf("its transactions take %d readings, and took %d before", b.limit(), before)
+		}
+	})
+}

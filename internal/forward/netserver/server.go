@@ -113,7 +113,7 @@ func (s *Server) Alive() context.Context { return s.alive }
 // feed, and are never stored or replayed.
 func (s *Server) Run(ctx context.Context, from forward.Source) error {
 	defer s.searchIn(from.Client.FindCopies)()
-	defer s.rereadIn(from.Client.Replay)()
+	defer s.rereadIn(from.Client.ReplayErased)()
 	if err := s.begin(ctx, from); err != nil {
 		return err
 	}
@@ -152,7 +152,7 @@ func (s *Server) followCopies(ctx context.Context, feed auditFeed, share client.
 // Replay is forward.Subscriber.Replay to this server.
 func (s *Server) Replay(ctx context.Context, from forward.Source) error {
 	defer s.searchIn(from.Client.FindCopies)()
-	defer s.rereadIn(from.Client.Replay)()
+	defer s.rereadIn(from.Client.ReplayErased)()
 	if err := s.learnGateways(ctx, from.Client.ReadVerdicts); err != nil {
 		return err
 	}

@@ -196,7 +196,7 @@ func (f *follower) appendReadings(dst []byte, run feed.Run, withheld *erased.Lis
 				return dst, errMissesDoubts
 			}
 		}
-		if !f.stations.heardAny(stored) || !f.selection.mayHaveReading(stored) {
+		if f.erasedOnly && !record.IsErased(stored) || !f.stations.heardAny(stored) || !f.selection.mayHaveReading(stored) {
 			continue
 		}
 		if f.withTypes {

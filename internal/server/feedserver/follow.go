@@ -30,6 +30,7 @@ type follower struct {
 	selection     *selection
 	sieve         sieve
 	replay        bool
+	erasedOnly    bool
 	followsSplits bool
 	// repeatsOnly keeps only the verdicts that have a standard frame.
 	repeatsOnly bool

@@ -304,3 +304,44 @@ func TestAReplayFromBeforeErasuresIsStoppedByOne(t *testing.T) {
 func (*batchesSent) Context() context.Context { return context.Background() }
 
 func (starvedStream) Context() context.Context { return context.Background() }
+
+// replayed keeps the offsets of the readings that are sent, and the last cursor.
+type replayed struct {
+	batchesSent
+	offsets []uint64
+	next    uint64
+}
+
+func (s *replayed) SendMsg(m any) error {
+	var b api.ReadingBatch
+	err := b.UnmarshalVT(m.(*batch).records)
+	for _, r := range b.Readings {
+		s.offsets = append(s.offsets, r.Offset)
+	}
+	s.next = m.(*batch).rest.(*api.ReadingBatch).NextOffset
+	return err
+}
+
+func TestACheckForErasureIsSentOnlyTheErasedReadings(t *testing.T) {
+	const end = 100_000 // more than one batch passes over
+	records, unerased := feed.New(t.TempDir(), feed.Options{}), make([]byte, 40)
+	defer records.Close()
+	for offset := range end {
+		if offset == 3 || offset == 70_000 {
+			records.Append(record.ErasedReading)
+		} else {
+			records.Append(unerased)
+		}
+	}
+	records.Publish()
+	s := New(Config{Shards: evenShards(1), Replica: func(uint32) (*Replica, error) {
+		return &Replica{Readings: records.Numbered(), InTouch: func() bool { return true }, Replaced: func() bool { return false }}, nil
+	}})
+	for from, want := range map[uint64][]uint64{0: {3, 70_000}, 4: {70_000}, 70_001: nil} {
+		var sent replayed
+		err := s.Replay(&api.ReplayRequest{Span: &api.Span{From: from, To: end}, OnlyErased: true}, &grpc.GenericServerStream[api.ReplayRequest, api.ReadingBatch]{ServerStream: &sent})
+		if err != nil || !slices.Equal(sent.offsets, want) || sent.next != end {
+			t.Errorf("from %d on, it was sent %d readings, and the cursor %d: %v", from, len(sent.offsets), sent.next, err)
+		}
+	}
+}

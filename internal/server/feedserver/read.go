@@ -104,11 +104,11 @@ func (s *Server) Replay(request *api.ReplayRequest, stream api.Feed_ReplayServer
 		return f.notKept()
 	}
 	out := s.share(stream)
-	f.sieve.only = span.Sparse
+	f.sieve.only, f.erasedOnly = span.Sparse, request.OnlyErased
 	for f.replay = true; f.offset < span.To; {
 		next := s.beatOf(f.number).next()
-		sent, err := f.sendBatch(out, span.To, false)
-		if err == nil && !sent { // this replica is a moment behind
+		sent, err := f.sendBatch(out, span.To, f.erasedOnly && f.offset < f.feed.End()) // an empty batch then says how far none is erased
+		if err == nil && !sent {                                                        // this replica is a moment behind
 			err = f.check()
 			if err == nil {
 				err = s.await(ctx, next)

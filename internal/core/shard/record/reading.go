@@ -40,6 +40,9 @@ const (
 // ErasedReading stands in for the record of a reading that is withheld. It must not be changed.
 var ErasedReading = []byte{25: readingErased, 29: 0}
 
+// IsErased reports whether a reading's record is only such a stand-in.
+func IsErased(reading []byte) bool { return len(reading) > 25 && reading[25]&readingErased != 0 }
+
 // FingerprintBytes is the size of a reading's.
 const FingerprintBytes = len(frame.Fingerprint{})
 

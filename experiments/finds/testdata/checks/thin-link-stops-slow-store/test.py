@@ -23,8 +23,9 @@ def test(rig):
     rules = 'meta skgid %d tcp dport {%s} ct mark set 1; ct mark 1 tcp sport {%s} meta priority set "1:1";' % (GROUP, ports, ports)
     shell("nft", "-f", rig.write("rules", "table inet thin { chain out { type filter hook output priority 0; %s\n}\n}\n" % rules))
     rig.spawn("forward", rig.binary, "forward", "postgres", db.url, "--credential", "consumer-ops.pem", group=GROUP)
-    moves = until(lambda: db.count() >= 1500, 120, 2)
-    return not moves, "the table has %d readings" % db.count()
+    began = time.time()
+    moves = until(lambda: db.count() >= 30000, 120, 2)  # release 0.6 stores 35,000 in 96 s
+    return not moves, "the table has %d readings after %d s" % (db.count(), time.time() - began)
 
 
 main(test, 300)
