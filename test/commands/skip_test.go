@@ -102,6 +102,11 @@ func TestSkipStopsBetweenTwoLosses(t *testing.T) {
 	}
 	sound := &api.Span{Shard: number, From: packs[1].first, To: packs[2].first}
 	s.check(s.admin.Replay(s.oneStep(), sound, func(*api.ReadingBatch) error { return nil }))
+	if first, known := s.admin.FindReadable(s.oneStep(), &api.Span{Shard: number, To: packs[2].end}); known && first != sound.From {
+		t.Errorf("the nodes can read from %d on, and say %d", sound.From, first)
+	} else if !known {
+		t.Error("the nodes cannot say where the first loss ends")
+	}
 	if skipped := s.skip(fmt.Sprintf("%d:0-%d", number, packs[2].end)); skipped.To != sound.From {
 		t.Errorf("it skipped %v, and the first readings that can be read are %v", skipped, sound)
 	}
