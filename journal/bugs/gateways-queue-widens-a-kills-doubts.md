@@ -1,6 +1,6 @@
 # A kill leaves over 4,096 readings of a shard unsent, if a gateway is beyond its pace
 
-**Found** by a tester, which was a model. The fix for [returning-station-stalls-forwarding](returning-station-stalls-forwarding.md) caused it. It is open.
+**Found** by a tester, which was a model. The fix for [returning-station-stalls-forwarding](returning-station-stalls-forwarding.md) caused it.
 
 **How it shows.** One gateway hears 400 readings a second for 35 s, at the default `--gateway-rate` of 100, in a cluster of one shard. After a kill, 10,503 readings are in doubt that no forwarder has sent, so they need a replay.
 The commit before that fix left 1,840, and the next forwarder was owed the rest. Release 0.6, which has no pace, left 8. At 80 a second, it is 2.
@@ -9,8 +9,13 @@ The commit before that fix left 1,840, and the next forwarder was owed the rest.
 
 **Cause.** Readings that wait for their gateway's pace are set aside, so the shard is read faster than it is sent, up to 65,536 in all. Only the process knows which of those it has sent.
 
-**Considered.** A limit for each shard would not restore the bound, since the cluster sends 4,096 more after each round. To undo the fix would let an ordinary outage of one station stall every gateway again.
+**Considered.** A limit for each shard would by itself not restore the bound, since the cluster sends 4,096 more after each round. To undo the fix would let an ordinary outage of one station stall every gateway again.
 
-**Right behaviour.** The next forwarder sends what its predecessor certainly had not.
+Having the next forwarder send the queue would need a commit before each of its frames, or it would repeat some.
 
-**Script.** `experiments/finds/testdata/edge/gateways-queue-widens-a-kills-doubts`.
+**Fix.** A shard's queue has at most 2,048 readings, and each round asks the cluster to send that many fewer ahead as are then queued (`listed`). So the two together stay within 4,096. The node applies that, and no rule of a shard has changed. A node of 0.6 ignores it, and the bound is then 6,144.
+
+**Cost.** A gateway that stays beyond its pace holds up the other gateways sooner: with 12 shards, after 24,576 readings and not 65,536. Until its next round, a shard that began one with a queue is sent as few as 2,048 ahead.
+A station's backlog and the readings of an ignored gateway are listed while they wait, as before, whether or not a kill follows.
+
+**Tests.** `forward.TestAQueueCountsAgainstWhatAShardMaySendAhead`, `netserver.TestAShardWaitsOnceItsQueueIsFull`, and `TestFinds/gateways-queue-widens-a-kills-doubts`.

@@ -9,8 +9,10 @@
 **Fix.** Tables in an instance with another system identifier are new. A server that has started since the last look is also searched for `pg_restore`, which covers instances that were copied from one image, and roles that may not call `pg_control_system`.
 Remembering that the tables had been gone was rejected, since a forwarder that is backing off may never see that. So was taking every restart for a restore, since a trigger that is dropped during maintenance would then stop the readings.
 
-**Limit.** A restore by `psql`, with the same oids, is still overlooked where the identifier is the same or hidden.
+A restore by `psql`, with the same oids, was still overlooked where the identifier was the same or hidden. A dump adds the cursors' key after their rows, whereas a row that a forwarder has written is no older than the key. So after a restart, tables are also new if all their cursors are older than the key, by `xmin`.
+
+**Limit.** That needs the right to read the whole cursor table. If another forwarder has already written to the restored tables, they pass for the old ones.
 
 **Cost.** After a restart of the server, readings also wait for a `pg_restore` of other tables, as they do after the forwarder's own start.
 
-**Test.** `forward.TestTablesWithTheSameOidsInAnotherInstanceAreNew`, `TestARestartAwaitsPgRestoreButNoDroppedTrigger`, and `TestFinds/same-oids-hide-a-restore`.
+**Test.** `forward.TestTablesWithTheSameOidsInAnotherInstanceAreNew`, `TestTablesThatADumpHasBroughtAreNewThoughNothingElseShowsIt`, `TestARestartAwaitsPgRestoreButNoDroppedTrigger`, and `TestFinds/same-oids-hide-a-restore`.

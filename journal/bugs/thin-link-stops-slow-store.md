@@ -8,13 +8,15 @@
 
 **Fix.** The check has connections of its own (`Client.Apart`), and after one that is not answered in time, transactions take 256 readings for a minute. Halving them instead was tried: each step cost a session, and the table had 1,158 readings after 72 s, against 2,316.
 
-**Cost.** On such a link the check still costs much. After 96 s:
+**Cost.** On such a link the check still cost much. After 96 s:
 
 | the database takes | 0.6 | before this fix | after it |
 |---|---|---|---|
 | 5.2 s for each transaction | 35,000 | 0 | 3,474 |
 | 1 ms for each row | 58,000 | 30,998 | 27,276 |
 
-These are single runs on a busy machine. Transactions that take over 3 s never grow again, so the first stays at 256 readings. A request for only the erased readings of a span would end that cost.
+These are single runs on a busy machine. Transactions that take over 3 s never grew again, so the first stayed at 256 readings. One failover of a shard could have done the same to a slow store on a fast link.
 
-**Test.** `forward.TestATransactionShrinksUntilItsReadingsCanBeChecked`, and `TestFinds/thin-link-stops-slow-store`, which alone covers the separate connections.
+**Second fix.** The check asks for only the erased readings of a span (`only_erased`), so its answer is nearly empty. The smaller transactions end after their minute, however long they take. The first store then had 30,482 readings after 89 s, in one run on a busy machine, which is 0.6's rate within a tenth. A node of 0.6 still sends every reading.
+
+**Test.** `forward.TestATransactionShrinksUntilItsReadingsCanBeChecked`, `TestOneUnansweredCheckDoesNotSlowASlowStoreForGood`, `feedserver.TestACheckForErasureIsSentOnlyTheErasedReadings`, and `TestFinds/thin-link-stops-slow-store`, which alone covers the separate connections, and now asks for 30,000 readings in 120 s.

@@ -34,3 +34,8 @@ I suspected the node that was wiped in that second, but no fault is needed. The 
 Only that look may believe a lone `plain` frame by its imported counter. The shard's tests show just this wait, and that the meter's next frame ends it, as do 16 hours of silence with or without elections. The run's disks were no longer there to confirm the order of its entries.
 
 It is listed as `held-plain-frame-misses-import`. A second look like the import's should mend it, but would give other kept frames another chance to match, so it needs a check of the risk first.
+
+## Whether a running subscription ends
+
+The `deep` scenario kills and restarts a `tail` every few seconds, so each subscription that "ended" may have been one that gave up as it started. The runs' logs are gone.
+To check that, three nodes with 12 shards were stopped for about nine tenths of the time, in spells of up to 2.5 s, for four minutes, at 700 readings a second. A subscription that was running waited for up to 76 s at a time, and went on. One that was started meanwhile gave up, which is `elections-restart-an-erasure`. That is one run, with no deep backlog of kept frames.
