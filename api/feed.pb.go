@@ -2428,6 +2428,102 @@ func (*ReleaseResponse) Descriptor() ([]byte, []int) {
 	return file_feed_proto_rawDescGZIP(), []int{27}
 }
 
+type DoubtRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Holder        uint64                 `protobuf:"fixed64,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	Cursor        *Cursor                `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DoubtRequest) Reset() {
+	*x = DoubtRequest{}
+	mi := &file_feed_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DoubtRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DoubtRequest) ProtoMessage() {}
+
+func (x *DoubtRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DoubtRequest.ProtoReflect.Descriptor instead.
+func (*DoubtRequest) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *DoubtRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DoubtRequest) GetHolder() uint64 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
+func (x *DoubtRequest) GetCursor() *Cursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+type DoubtResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DoubtResponse) Reset() {
+	*x = DoubtResponse{}
+	mi := &file_feed_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DoubtResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DoubtResponse) ProtoMessage() {}
+
+func (x *DoubtResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DoubtResponse.ProtoReflect.Descriptor instead.
+func (*DoubtResponse) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{29}
+}
+
 // Forwarder is what one process says of itself.
 type Forwarder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2464,7 +2560,7 @@ type Forwarder struct {
 
 func (x *Forwarder) Reset() {
 	*x = Forwarder{}
-	mi := &file_feed_proto_msgTypes[28]
+	mi := &file_feed_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2572,7 @@ func (x *Forwarder) String() string {
 func (*Forwarder) ProtoMessage() {}
 
 func (x *Forwarder) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[28]
+	mi := &file_feed_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2585,7 @@ func (x *Forwarder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarder.ProtoReflect.Descriptor instead.
 func (*Forwarder) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{28}
+	return file_feed_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Forwarder) GetName() string {
@@ -2599,7 +2695,7 @@ type Forwarders struct {
 
 func (x *Forwarders) Reset() {
 	*x = Forwarders{}
-	mi := &file_feed_proto_msgTypes[29]
+	mi := &file_feed_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2707,7 @@ func (x *Forwarders) String() string {
 func (*Forwarders) ProtoMessage() {}
 
 func (x *Forwarders) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[29]
+	mi := &file_feed_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2720,7 @@ func (x *Forwarders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarders.ProtoReflect.Descriptor instead.
 func (*Forwarders) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{29}
+	return file_feed_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Forwarders) GetOthers() []*Forwarder {
@@ -2828,7 +2924,12 @@ const file_feed_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12,\n" +
 	"\acursors\x18\x03 \x03(\v2\x12.reweave.v1.CursorR\acursors\"\x11\n" +
-	"\x0fReleaseResponse\"\x90\x03\n" +
+	"\x0fReleaseResponse\"f\n" +
+	"\fDoubtRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12*\n" +
+	"\x06cursor\x18\x03 \x01(\v2\x12.reweave.v1.CursorR\x06cursor\"\x0f\n" +
+	"\rDoubtResponse\"\x90\x03\n" +
 	"\tForwarder\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +
@@ -2878,7 +2979,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x12\x16\n" +
 	"\x12REASON_UNCONFIRMED\x10\v\x12\x17\n" +
 	"\x13REASON_KEY_IN_DOUBT\x10\f\x12\x17\n" +
-	"\x13REASON_ONLY_IF_KEPT\x10\r2\x9c\b\n" +
+	"\x13REASON_ONLY_IF_KEPT\x10\r2\xda\b\n" +
 	"\x04Feed\x12C\n" +
 	"\vGetTopology\x12\x1e.reweave.v1.GetTopologyRequest\x1a\x14.reweave.v1.Topology\x12C\n" +
 	"\fReadReadings\x12\x17.reweave.v1.ReadRequest\x1a\x18.reweave.v1.ReadingBatch0\x01\x12C\n" +
@@ -2895,7 +2996,8 @@ const file_feed_proto_rawDesc = "" +
 	"\tSubscribe\x12\x1c.reweave.v1.SubscribeRequest\x1a\x18.reweave.v1.ReadingBatch0\x01\x12?\n" +
 	"\x06Replay\x12\x19.reweave.v1.ReplayRequest\x1a\x18.reweave.v1.ReadingBatch0\x01\x12?\n" +
 	"\x06Settle\x12\x19.reweave.v1.SettleRequest\x1a\x1a.reweave.v1.SettleResponse\x12B\n" +
-	"\aRelease\x12\x1a.reweave.v1.ReleaseRequest\x1a\x1b.reweave.v1.ReleaseResponse\x12;\n" +
+	"\aRelease\x12\x1a.reweave.v1.ReleaseRequest\x1a\x1b.reweave.v1.ReleaseResponse\x12<\n" +
+	"\x05Doubt\x12\x18.reweave.v1.DoubtRequest\x1a\x19.reweave.v1.DoubtResponse\x12;\n" +
 	"\x06Attend\x12\x15.reweave.v1.Forwarder\x1a\x16.reweave.v1.Forwarders(\x010\x01B\x1eZ\x1cfernmoor.example/reweave/apib\x06proto3"
 
 var (
@@ -2911,7 +3013,7 @@ func file_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_feed_proto_goTypes = []any{
 	(Profile)(0),                     // 0: reweave.v1.Profile
 	(Outcome)(0),                     // 1: reweave.v1.Outcome
@@ -2944,11 +3046,13 @@ var file_feed_proto_goTypes = []any{
 	(*SettleResponse)(nil),           // 28: reweave.v1.SettleResponse
 	(*ReleaseRequest)(nil),           // 29: reweave.v1.ReleaseRequest
 	(*ReleaseResponse)(nil),          // 30: reweave.v1.ReleaseResponse
-	(*Forwarder)(nil),                // 31: reweave.v1.Forwarder
-	(*Forwarders)(nil),               // 32: reweave.v1.Forwarders
-	(*Report)(nil),                   // 33: reweave.v1.Report
-	(*Forgotten)(nil),                // 34: reweave.v1.Forgotten
-	(*Topology)(nil),                 // 35: reweave.v1.Topology
+	(*DoubtRequest)(nil),             // 31: reweave.v1.DoubtRequest
+	(*DoubtResponse)(nil),            // 32: reweave.v1.DoubtResponse
+	(*Forwarder)(nil),                // 33: reweave.v1.Forwarder
+	(*Forwarders)(nil),               // 34: reweave.v1.Forwarders
+	(*Report)(nil),                   // 35: reweave.v1.Report
+	(*Forgotten)(nil),                // 36: reweave.v1.Forgotten
+	(*Topology)(nil),                 // 37: reweave.v1.Topology
 }
 var file_feed_proto_depIdxs = []int32{
 	4,  // 0: reweave.v1.ReadRequest.cursors:type_name -> reweave.v1.Cursor
@@ -2958,9 +3062,9 @@ var file_feed_proto_depIdxs = []int32{
 	0,  // 4: reweave.v1.Reading.profile:type_name -> reweave.v1.Profile
 	11, // 5: reweave.v1.Reading.receptions:type_name -> reweave.v1.Reception
 	10, // 6: reweave.v1.Reading.pause:type_name -> reweave.v1.Pause
-	33, // 7: reweave.v1.Reception.report:type_name -> reweave.v1.Report
+	35, // 7: reweave.v1.Reception.report:type_name -> reweave.v1.Report
 	13, // 8: reweave.v1.VerdictBatch.verdicts:type_name -> reweave.v1.Verdict
-	33, // 9: reweave.v1.Verdict.report:type_name -> reweave.v1.Report
+	35, // 9: reweave.v1.Verdict.report:type_name -> reweave.v1.Report
 	1,  // 10: reweave.v1.Verdict.outcome:type_name -> reweave.v1.Outcome
 	2,  // 11: reweave.v1.Verdict.reason:type_name -> reweave.v1.Reason
 	18, // 12: reweave.v1.FindCopiesRequest.readings:type_name -> reweave.v1.ReadingName
@@ -2968,49 +3072,52 @@ var file_feed_proto_depIdxs = []int32{
 	5,  // 14: reweave.v1.Consumer.unconfirmed:type_name -> reweave.v1.Span
 	5,  // 15: reweave.v1.Consumer.in_doubt:type_name -> reweave.v1.Span
 	5,  // 16: reweave.v1.Consumer.outstanding:type_name -> reweave.v1.Span
-	34, // 17: reweave.v1.Consumer.forgotten:type_name -> reweave.v1.Forgotten
+	36, // 17: reweave.v1.Consumer.forgotten:type_name -> reweave.v1.Forgotten
 	4,  // 18: reweave.v1.ConfirmRequest.cursors:type_name -> reweave.v1.Cursor
 	4,  // 19: reweave.v1.ConfirmRequest.began:type_name -> reweave.v1.Cursor
 	4,  // 20: reweave.v1.SubscribeRequest.resume:type_name -> reweave.v1.Cursor
 	5,  // 21: reweave.v1.ReplayRequest.span:type_name -> reweave.v1.Span
 	5,  // 22: reweave.v1.SettleRequest.spans:type_name -> reweave.v1.Span
 	4,  // 23: reweave.v1.ReleaseRequest.cursors:type_name -> reweave.v1.Cursor
-	31, // 24: reweave.v1.Forwarders.others:type_name -> reweave.v1.Forwarder
-	3,  // 25: reweave.v1.Feed.GetTopology:input_type -> reweave.v1.GetTopologyRequest
-	6,  // 26: reweave.v1.Feed.ReadReadings:input_type -> reweave.v1.ReadRequest
-	6,  // 27: reweave.v1.Feed.ReadVerdicts:input_type -> reweave.v1.ReadRequest
-	14, // 28: reweave.v1.Feed.FindCopies:input_type -> reweave.v1.FindCopiesRequest
-	16, // 29: reweave.v1.Feed.FindReadable:input_type -> reweave.v1.FindReadableRequest
-	19, // 30: reweave.v1.Feed.GetConsumerTicket:input_type -> reweave.v1.GetConsumerTicketRequest
-	21, // 31: reweave.v1.Feed.Register:input_type -> reweave.v1.ConsumerRequest
-	21, // 32: reweave.v1.Feed.Unregister:input_type -> reweave.v1.ConsumerRequest
-	21, // 33: reweave.v1.Feed.GetConsumer:input_type -> reweave.v1.ConsumerRequest
-	23, // 34: reweave.v1.Feed.Confirm:input_type -> reweave.v1.ConfirmRequest
-	25, // 35: reweave.v1.Feed.Subscribe:input_type -> reweave.v1.SubscribeRequest
-	26, // 36: reweave.v1.Feed.Replay:input_type -> reweave.v1.ReplayRequest
-	27, // 37: reweave.v1.Feed.Settle:input_type -> reweave.v1.SettleRequest
-	29, // 38: reweave.v1.Feed.Release:input_type -> reweave.v1.ReleaseRequest
-	31, // 39: reweave.v1.Feed.Attend:input_type -> reweave.v1.Forwarder
-	35, // 40: reweave.v1.Feed.GetTopology:output_type -> reweave.v1.Topology
-	8,  // 41: reweave.v1.Feed.ReadReadings:output_type -> reweave.v1.ReadingBatch
-	12, // 42: reweave.v1.Feed.ReadVerdicts:output_type -> reweave.v1.VerdictBatch
-	15, // 43: reweave.v1.Feed.FindCopies:output_type -> reweave.v1.FindCopiesResponse
-	17, // 44: reweave.v1.Feed.FindReadable:output_type -> reweave.v1.FindReadableResponse
-	20, // 45: reweave.v1.Feed.GetConsumerTicket:output_type -> reweave.v1.ConsumerTicket
-	22, // 46: reweave.v1.Feed.Register:output_type -> reweave.v1.Consumer
-	22, // 47: reweave.v1.Feed.Unregister:output_type -> reweave.v1.Consumer
-	22, // 48: reweave.v1.Feed.GetConsumer:output_type -> reweave.v1.Consumer
-	24, // 49: reweave.v1.Feed.Confirm:output_type -> reweave.v1.ConfirmResponse
-	8,  // 50: reweave.v1.Feed.Subscribe:output_type -> reweave.v1.ReadingBatch
-	8,  // 51: reweave.v1.Feed.Replay:output_type -> reweave.v1.ReadingBatch
-	28, // 52: reweave.v1.Feed.Settle:output_type -> reweave.v1.SettleResponse
-	30, // 53: reweave.v1.Feed.Release:output_type -> reweave.v1.ReleaseResponse
-	32, // 54: reweave.v1.Feed.Attend:output_type -> reweave.v1.Forwarders
-	40, // [40:55] is the sub-list for method output_type
-	25, // [25:40] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	4,  // 24: reweave.v1.DoubtRequest.cursor:type_name -> reweave.v1.Cursor
+	33, // 25: reweave.v1.Forwarders.others:type_name -> reweave.v1.Forwarder
+	3,  // 26: reweave.v1.Feed.GetTopology:input_type -> reweave.v1.GetTopologyRequest
+	6,  // 27: reweave.v1.Feed.ReadReadings:input_type -> reweave.v1.ReadRequest
+	6,  // 28: reweave.v1.Feed.ReadVerdicts:input_type -> reweave.v1.ReadRequest
+	14, // 29: reweave.v1.Feed.FindCopies:input_type -> reweave.v1.FindCopiesRequest
+	16, // 30: reweave.v1.Feed.FindReadable:input_type -> reweave.v1.FindReadableRequest
+	19, // 31: reweave.v1.Feed.GetConsumerTicket:input_type -> reweave.v1.GetConsumerTicketRequest
+	21, // 32: reweave.v1.Feed.Register:input_type -> reweave.v1.ConsumerRequest
+	21, // 33: reweave.v1.Feed.Unregister:input_type -> reweave.v1.ConsumerRequest
+	21, // 34: reweave.v1.Feed.GetConsumer:input_type -> reweave.v1.ConsumerRequest
+	23, // 35: reweave.v1.Feed.Confirm:input_type -> reweave.v1.ConfirmRequest
+	25, // 36: reweave.v1.Feed.Subscribe:input_type -> reweave.v1.SubscribeRequest
+	26, // 37: reweave.v1.Feed.Replay:input_type -> reweave.v1.ReplayRequest
+	27, // 38: reweave.v1.Feed.Settle:input_type -> reweave.v1.SettleRequest
+	29, // 39: reweave.v1.Feed.Release:input_type -> reweave.v1.ReleaseRequest
+	31, // 40: reweave.v1.Feed.Doubt:input_type -> reweave.v1.DoubtRequest
+	33, // 41: reweave.v1.Feed.Attend:input_type -> reweave.v1.Forwarder
+	37, // 42: reweave.v1.Feed.GetTopology:output_type -> reweave.v1.Topology
+	8,  // 43: reweave.v1.Feed.ReadReadings:output_type -> reweave.v1.ReadingBatch
+	12, // 44: reweave.v1.Feed.ReadVerdicts:output_type -> reweave.v1.VerdictBatch
+	15, // 45: reweave.v1.Feed.FindCopies:output_type -> reweave.v1.FindCopiesResponse
+	17, // 46: reweave.v1.Feed.FindReadable:output_type -> reweave.v1.FindReadableResponse
+	20, // 47: reweave.v1.Feed.GetConsumerTicket:output_type -> reweave.v1.ConsumerTicket
+	22, // 48: reweave.v1.Feed.Register:output_type -> reweave.v1.Consumer
+	22, // 49: reweave.v1.Feed.Unregister:output_type -> reweave.v1.Consumer
+	22, // 50: reweave.v1.Feed.GetConsumer:output_type -> reweave.v1.Consumer
+	24, // 51: reweave.v1.Feed.Confirm:output_type -> reweave.v1.ConfirmResponse
+	8,  // 52: reweave.v1.Feed.Subscribe:output_type -> reweave.v1.ReadingBatch
+	8,  // 53: reweave.v1.Feed.Replay:output_type -> reweave.v1.ReadingBatch
+	28, // 54: reweave.v1.Feed.Settle:output_type -> reweave.v1.SettleResponse
+	30, // 55: reweave.v1.Feed.Release:output_type -> reweave.v1.ReleaseResponse
+	32, // 56: reweave.v1.Feed.Doubt:output_type -> reweave.v1.DoubtResponse
+	34, // 57: reweave.v1.Feed.Attend:output_type -> reweave.v1.Forwarders
+	42, // [42:58] is the sub-list for method output_type
+	26, // [26:42] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -3030,7 +3137,7 @@ func file_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -33,6 +33,7 @@ const (
 	Feed_Replay_FullMethodName            = "/reweave.v1.Feed/Replay"
 	Feed_Settle_FullMethodName            = "/reweave.v1.Feed/Settle"
 	Feed_Release_FullMethodName           = "/reweave.v1.Feed/Release"
+	Feed_Doubt_FullMethodName             = "/reweave.v1.Feed/Doubt"
 	Feed_Attend_FullMethodName            = "/reweave.v1.Feed/Attend"
 )
 
@@ -100,6 +101,9 @@ type FeedClient interface {
 	// readings from each cursor on, which it has not used and never will. They
 	// are not in doubt, and go to the next holder.
 	Release(ctx context.Context, in *ReleaseRequest, opts ...grpc.CallOption) (*ReleaseResponse, error)
+	// Doubt lists as in doubt a holder's unconfirmed readings before a cursor, and its stream goes on.
+	// It fails with ABORTED if a later holder has the shard, and with UNIMPLEMENTED below format level 6.
+	Doubt(ctx context.Context, in *DoubtRequest, opts ...grpc.CallOption) (*DoubtResponse, error)
 	// Attend lets the forwarders of one name see each other. The node answers each message with
 	// the others that it hears. It stores nothing, and asks no other node, so attend at every node.
 	Attend(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Forwarder, Forwarders], error)
@@ -289,6 +293,16 @@ func (c *feedClient) Release(ctx context.Context, in *ReleaseRequest, opts ...gr
 	return out, nil
 }
 
+func (c *feedClient) Doubt(ctx context.Context, in *DoubtRequest, opts ...grpc.CallOption) (*DoubtResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DoubtResponse)
+	err := c.cc.Invoke(ctx, Feed_Doubt_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *feedClient) Attend(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Forwarder, Forwarders], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Feed_ServiceDesc.Streams[4], Feed_Attend_FullMethodName, cOpts...)
@@ -366,6 +380,9 @@ type FeedServer interface {
 	// readings from each cursor on, which it has not used and never will. They
 	// are not in doubt, and go to the next holder.
 	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
+	// Doubt lists as in doubt a holder's unconfirmed readings before a cursor, and its stream goes on.
+	// It fails with ABORTED if a later holder has the shard, and with UNIMPLEMENTED below format level 6.
+	Doubt(context.Context, *DoubtRequest) (*DoubtResponse, error)
 	// Attend lets the forwarders of one name see each other. The node answers each message with
 	// the others that it hears. It stores nothing, and asks no other node, so attend at every node.
 	Attend(grpc.BidiStreamingServer[Forwarder, Forwarders]) error
@@ -420,6 +437,9 @@ func (UnimplementedFeedServer) Settle(context.Context, *SettleRequest) (*SettleR
 }
 func (UnimplementedFeedServer) Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Release not implemented")
+}
+func (UnimplementedFeedServer) Doubt(context.Context, *DoubtRequest) (*DoubtResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Doubt not implemented")
 }
 func (UnimplementedFeedServer) Attend(grpc.BidiStreamingServer[Forwarder, Forwarders]) error {
 	return status.Error(codes.Unimplemented, "method Attend not implemented")
@@ -669,6 +689,24 @@ func _Feed_Release_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Feed_Doubt_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DoubtRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FeedServer).Doubt(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Feed_Doubt_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FeedServer).Doubt(ctx, req.(*DoubtRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Feed_Attend_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(FeedServer).Attend(&grpc.GenericServerStream[Forwarder, Forwarders]{ServerStream: stream})
 }
@@ -722,6 +760,10 @@ var Feed_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Release",
 			Handler:    _Feed_Release_Handler,
+		},
+		{
+			MethodName: "Doubt",
+			Handler:    _Feed_Doubt_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

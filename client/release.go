@@ -92,3 +92,26 @@ func (s *Subscription) Abandon(ctx context.Context, from Cursors) error {
 		return asFenced(err)
 	})
 }
+
+// Doubt lists as in doubt a batch, and all that is unconfirmed before it in its shard, while Run goes on. Confirm nothing
+// of that shard until it has returned. It fails with UNIMPLEMENTED below format level 6. After any other error they may be listed or not.
+func (s *Subscription) Doubt(ctx context.Context, b *api.ReadingBatch) error {
+	s.mu.Lock()
+	h := s.shards[b.Shard]
+	s.mu.Unlock()
+	if h == nil {
+		return errUndone
+	}
+	if err := s.report(ctx, b.Shard, h); err != nil { // or else what has been handled would be listed too
+		return err
+	}
+	cursor := &api.Cursor{Shard: b.Shard, Offset: b.NextOffset, History: b.History}
+	if _, err := call[api.DoubtResponse](ctx, s.client, api.Feed_Doubt_FullMethodName, &api.DoubtRequest{Name: s.name, Holder: h.holder, Cursor: cursor}); err != nil {
+		return asFenced(err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// The holding begins anew there, so that nothing before it is settled after a lapse.
+	h.first, h.handled, h.confirmed = max(h.first, b.NextOffset), max(h.handled, b.NextOffset), max(h.confirmed, b.NextOffset)
+	return nil
+}

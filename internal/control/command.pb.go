@@ -174,6 +174,7 @@ type Command struct {
 	//	*Command_Advance
 	//	*Command_Settle
 	//	*Command_Release
+	//	*Command_Doubt
 	//	*Command_Erase
 	//	*Command_Split
 	//	*Command_ForgetErasures
@@ -603,6 +604,15 @@ func (x *Command) GetRelease() *Release {
 	return nil
 }
 
+func (x *Command) GetDoubt() *Doubt {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Doubt); ok {
+			return x.Doubt
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetErase() *Erase {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Erase); ok {
@@ -949,6 +959,10 @@ type Command_Release struct {
 	Release *Release `protobuf:"bytes,55,opt,name=release,proto3,oneof"`
 }
 
+type Command_Doubt struct {
+	Doubt *Doubt `protobuf:"bytes,270,opt,name=doubt,proto3,oneof"`
+}
+
 type Command_Erase struct {
 	// Third level only.
 	Erase *Erase `protobuf:"bytes,70,opt,name=erase,proto3,oneof"`
@@ -1083,6 +1097,8 @@ func (*Command_Advance) isCommand_Op() {}
 func (*Command_Settle) isCommand_Op() {}
 
 func (*Command_Release) isCommand_Op() {}
+
+func (*Command_Doubt) isCommand_Op() {}
 
 func (*Command_Erase) isCommand_Op() {}
 
@@ -3358,6 +3374,67 @@ func (x *Release) GetFrom() uint64 {
 	return 0
 }
 
+// Doubt lists as in doubt what a holder has been sent before an offset, and has not confirmed.
+type Doubt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Holder        uint64                 `protobuf:"fixed64,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	To            uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Doubt) Reset() {
+	*x = Doubt{}
+	mi := &file_command_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Doubt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Doubt) ProtoMessage() {}
+
+func (x *Doubt) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
+func (*Doubt) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Doubt) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Doubt) GetHolder() uint64 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
+func (x *Doubt) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
 type Advance struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3372,7 +3449,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3384,7 +3461,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3397,7 +3474,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{31}
+	return file_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Advance) GetName() string {
@@ -3445,7 +3522,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3457,7 +3534,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3470,7 +3547,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{32}
+	return file_command_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Settle) GetName() string {
@@ -3558,7 +3635,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_command_proto_msgTypes[33]
+	mi := &file_command_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3570,7 +3647,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[33]
+	mi := &file_command_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3583,7 +3660,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{33}
+	return file_command_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Result) GetHeard() []*SessionRef {
@@ -3841,7 +3918,7 @@ type LateAnswers struct {
 
 func (x *LateAnswers) Reset() {
 	*x = LateAnswers{}
-	mi := &file_command_proto_msgTypes[34]
+	mi := &file_command_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3853,7 +3930,7 @@ func (x *LateAnswers) String() string {
 func (*LateAnswers) ProtoMessage() {}
 
 func (x *LateAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[34]
+	mi := &file_command_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3866,7 +3943,7 @@ func (x *LateAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateAnswers.ProtoReflect.Descriptor instead.
 func (*LateAnswers) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{34}
+	return file_command_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LateAnswers) GetAnswers() []*LateAnswer {
@@ -3886,7 +3963,7 @@ type LateAnswer struct {
 
 func (x *LateAnswer) Reset() {
 	*x = LateAnswer{}
-	mi := &file_command_proto_msgTypes[35]
+	mi := &file_command_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3898,7 +3975,7 @@ func (x *LateAnswer) String() string {
 func (*LateAnswer) ProtoMessage() {}
 
 func (x *LateAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[35]
+	mi := &file_command_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3911,7 +3988,7 @@ func (x *LateAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateAnswer.ProtoReflect.Descriptor instead.
 func (*LateAnswer) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{35}
+	return file_command_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LateAnswer) GetStation() uint64 {
@@ -3933,7 +4010,7 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\xcf\x18\n" +
+	"feed.proto\x1a\x0etopology.proto\"\x83\x19\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
@@ -3979,7 +4056,8 @@ const file_command_proto_rawDesc = "" +
 	"\x05claim\x18\f \x01(\v2\x19.reweave.control.v1.ClaimH\x00R\x05claim\x127\n" +
 	"\aadvance\x18\r \x01(\v2\x1b.reweave.control.v1.AdvanceH\x00R\aadvance\x124\n" +
 	"\x06settle\x18\x0e \x01(\v2\x1a.reweave.control.v1.SettleH\x00R\x06settle\x127\n" +
-	"\arelease\x187 \x01(\v2\x1b.reweave.control.v1.ReleaseH\x00R\arelease\x121\n" +
+	"\arelease\x187 \x01(\v2\x1b.reweave.control.v1.ReleaseH\x00R\arelease\x122\n" +
+	"\x05doubt\x18\x8e\x02 \x01(\v2\x19.reweave.control.v1.DoubtH\x00R\x05doubt\x121\n" +
 	"\x05erase\x18F \x01(\v2\x19.reweave.control.v1.EraseH\x00R\x05erase\x121\n" +
 	"\x05split\x18H \x01(\v2\x19.reweave.control.v1.SplitH\x00R\x05split\x12C\n" +
 	"\x0fforget_erasures\x18G \x01(\v2\x18.reweave.control.v1.AgedH\x00R\x0eforgetErasures\x12!\n" +
@@ -4194,7 +4272,11 @@ const file_command_proto_rawDesc = "" +
 	"\aRelease\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\x04R\x04from\"s\n" +
+	"\x04from\x18\x03 \x01(\x04R\x04from\"C\n" +
+	"\x05Doubt\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\x04R\x02to\"s\n" +
 	"\aAdvance\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12\x16\n" +
@@ -4269,7 +4351,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_command_proto_goTypes = []any{
 	(Standing)(0),              // 0: reweave.control.v1.Standing
 	(Put_As)(0),                // 1: reweave.control.v1.Put.As
@@ -4304,24 +4386,25 @@ var file_command_proto_goTypes = []any{
 	(*Position)(nil),           // 30: reweave.control.v1.Position
 	(*Claim)(nil),              // 31: reweave.control.v1.Claim
 	(*Release)(nil),            // 32: reweave.control.v1.Release
-	(*Advance)(nil),            // 33: reweave.control.v1.Advance
-	(*Settle)(nil),             // 34: reweave.control.v1.Settle
-	(*Result)(nil),             // 35: reweave.control.v1.Result
-	(*LateAnswers)(nil),        // 36: reweave.control.v1.LateAnswers
-	(*LateAnswer)(nil),         // 37: reweave.control.v1.LateAnswer
-	nil,                        // 38: reweave.control.v1.Ticket.ClocksEntry
-	(*api.TopologyChange)(nil), // 39: reweave.v1.TopologyChange
-	(*api.Node)(nil),           // 40: reweave.v1.Node
-	(*api.HashRange)(nil),      // 41: reweave.v1.HashRange
-	(*api.Arrears)(nil),        // 42: reweave.v1.Arrears
-	(*api.MeterTrouble)(nil),   // 43: reweave.v1.MeterTrouble
-	(*api.Silence)(nil),        // 44: reweave.v1.Silence
-	(*api.Meter)(nil),          // 45: reweave.v1.Meter
-	(api.Profile)(0),           // 46: reweave.v1.Profile
-	(*api.Span)(nil),           // 47: reweave.v1.Span
-	(*api.SessionInfo)(nil),    // 48: reweave.v1.SessionInfo
-	(*api.Topology)(nil),       // 49: reweave.v1.Topology
-	(*api.KeyConflict)(nil),    // 50: reweave.v1.KeyConflict
+	(*Doubt)(nil),              // 33: reweave.control.v1.Doubt
+	(*Advance)(nil),            // 34: reweave.control.v1.Advance
+	(*Settle)(nil),             // 35: reweave.control.v1.Settle
+	(*Result)(nil),             // 36: reweave.control.v1.Result
+	(*LateAnswers)(nil),        // 37: reweave.control.v1.LateAnswers
+	(*LateAnswer)(nil),         // 38: reweave.control.v1.LateAnswer
+	nil,                        // 39: reweave.control.v1.Ticket.ClocksEntry
+	(*api.TopologyChange)(nil), // 40: reweave.v1.TopologyChange
+	(*api.Node)(nil),           // 41: reweave.v1.Node
+	(*api.HashRange)(nil),      // 42: reweave.v1.HashRange
+	(*api.Arrears)(nil),        // 43: reweave.v1.Arrears
+	(*api.MeterTrouble)(nil),   // 44: reweave.v1.MeterTrouble
+	(*api.Silence)(nil),        // 45: reweave.v1.Silence
+	(*api.Meter)(nil),          // 46: reweave.v1.Meter
+	(api.Profile)(0),           // 47: reweave.v1.Profile
+	(*api.Span)(nil),           // 48: reweave.v1.Span
+	(*api.SessionInfo)(nil),    // 49: reweave.v1.SessionInfo
+	(*api.Topology)(nil),       // 50: reweave.v1.Topology
+	(*api.KeyConflict)(nil),    // 51: reweave.v1.KeyConflict
 }
 var file_command_proto_depIdxs = []int32{
 	10, // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
@@ -4354,69 +4437,70 @@ var file_command_proto_depIdxs = []int32{
 	10, // 27: reweave.control.v1.Command.hearings_passed:type_name -> reweave.control.v1.SessionRefs
 	17, // 28: reweave.control.v1.Command.read_ids:type_name -> reweave.control.v1.ReadIDs
 	18, // 29: reweave.control.v1.Command.write_ids:type_name -> reweave.control.v1.WriteIDs
-	36, // 30: reweave.control.v1.Command.count_late:type_name -> reweave.control.v1.LateAnswers
+	37, // 30: reweave.control.v1.Command.count_late:type_name -> reweave.control.v1.LateAnswers
 	30, // 31: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
 	31, // 32: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
-	33, // 33: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
-	34, // 34: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
+	34, // 33: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
+	35, // 34: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
 	32, // 35: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
-	20, // 36: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
-	5,  // 37: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
-	22, // 38: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
-	39, // 39: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	40, // 40: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
-	6,  // 41: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
-	4,  // 42: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
-	7,  // 43: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
-	24, // 44: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
-	8,  // 45: reweave.control.v1.Reimports.refs:type_name -> reweave.control.v1.SessionRef
-	41, // 46: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
-	38, // 47: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
-	42, // 48: reweave.control.v1.SessionRef.arrears:type_name -> reweave.v1.Arrears
-	43, // 49: reweave.control.v1.SessionRef.trouble:type_name -> reweave.v1.MeterTrouble
-	9,  // 50: reweave.control.v1.SessionRef.hearings:type_name -> reweave.control.v1.Hearing
-	44, // 51: reweave.control.v1.SessionRef.early_silence:type_name -> reweave.v1.Silence
-	8,  // 52: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	41, // 53: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
-	8,  // 54: reweave.control.v1.Regain.refs:type_name -> reweave.control.v1.SessionRef
-	45, // 55: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	44, // 56: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
-	42, // 57: reweave.control.v1.Put.arrears:type_name -> reweave.v1.Arrears
-	43, // 58: reweave.control.v1.Put.troubles:type_name -> reweave.v1.MeterTrouble
-	1,  // 59: reweave.control.v1.Put.as:type_name -> reweave.control.v1.Put.As
-	15, // 60: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
-	8,  // 61: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
-	45, // 62: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
-	16, // 63: reweave.control.v1.WriteIDs.ids:type_name -> reweave.control.v1.ExternalID
-	16, // 64: reweave.control.v1.WriteIDs.drop_bearers:type_name -> reweave.control.v1.ExternalID
-	16, // 65: reweave.control.v1.WriteIDs.add_bearers:type_name -> reweave.control.v1.ExternalID
-	8,  // 66: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
-	8,  // 67: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
-	21, // 68: reweave.control.v1.Erase.keys:type_name -> reweave.control.v1.ErasedKey
-	45, // 69: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
-	46, // 70: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
-	27, // 71: reweave.control.v1.ColdKeys.former_keys:type_name -> reweave.control.v1.FormerKey
-	8,  // 72: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
-	47, // 73: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	8,  // 74: reweave.control.v1.Result.heard:type_name -> reweave.control.v1.SessionRef
-	0,  // 75: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	8,  // 76: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	48, // 77: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	47, // 78: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	49, // 79: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	50, // 80: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	8,  // 81: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	8,  // 82: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
-	19, // 83: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
-	28, // 84: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
-	16, // 85: reweave.control.v1.Result.external_ids:type_name -> reweave.control.v1.ExternalID
-	21, // 86: reweave.control.v1.Result.erased_keys:type_name -> reweave.control.v1.ErasedKey
-	37, // 87: reweave.control.v1.LateAnswers.answers:type_name -> reweave.control.v1.LateAnswer
-	88, // [88:88] is the sub-list for method output_type
-	88, // [88:88] is the sub-list for method input_type
-	88, // [88:88] is the sub-list for extension type_name
-	88, // [88:88] is the sub-list for extension extendee
-	0,  // [0:88] is the sub-list for field type_name
+	33, // 36: reweave.control.v1.Command.doubt:type_name -> reweave.control.v1.Doubt
+	20, // 37: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
+	5,  // 38: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
+	22, // 39: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
+	40, // 40: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	41, // 41: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	6,  // 42: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
+	4,  // 43: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
+	7,  // 44: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
+	24, // 45: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
+	8,  // 46: reweave.control.v1.Reimports.refs:type_name -> reweave.control.v1.SessionRef
+	42, // 47: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
+	39, // 48: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	43, // 49: reweave.control.v1.SessionRef.arrears:type_name -> reweave.v1.Arrears
+	44, // 50: reweave.control.v1.SessionRef.trouble:type_name -> reweave.v1.MeterTrouble
+	9,  // 51: reweave.control.v1.SessionRef.hearings:type_name -> reweave.control.v1.Hearing
+	45, // 52: reweave.control.v1.SessionRef.early_silence:type_name -> reweave.v1.Silence
+	8,  // 53: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
+	42, // 54: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
+	8,  // 55: reweave.control.v1.Regain.refs:type_name -> reweave.control.v1.SessionRef
+	46, // 56: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	45, // 57: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
+	43, // 58: reweave.control.v1.Put.arrears:type_name -> reweave.v1.Arrears
+	44, // 59: reweave.control.v1.Put.troubles:type_name -> reweave.v1.MeterTrouble
+	1,  // 60: reweave.control.v1.Put.as:type_name -> reweave.control.v1.Put.As
+	15, // 61: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
+	8,  // 62: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
+	46, // 63: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
+	16, // 64: reweave.control.v1.WriteIDs.ids:type_name -> reweave.control.v1.ExternalID
+	16, // 65: reweave.control.v1.WriteIDs.drop_bearers:type_name -> reweave.control.v1.ExternalID
+	16, // 66: reweave.control.v1.WriteIDs.add_bearers:type_name -> reweave.control.v1.ExternalID
+	8,  // 67: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
+	8,  // 68: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
+	21, // 69: reweave.control.v1.Erase.keys:type_name -> reweave.control.v1.ErasedKey
+	46, // 70: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
+	47, // 71: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
+	27, // 72: reweave.control.v1.ColdKeys.former_keys:type_name -> reweave.control.v1.FormerKey
+	8,  // 73: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
+	48, // 74: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	8,  // 75: reweave.control.v1.Result.heard:type_name -> reweave.control.v1.SessionRef
+	0,  // 76: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	8,  // 77: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	49, // 78: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	48, // 79: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	50, // 80: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	51, // 81: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	8,  // 82: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	8,  // 83: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
+	19, // 84: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
+	28, // 85: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
+	16, // 86: reweave.control.v1.Result.external_ids:type_name -> reweave.control.v1.ExternalID
+	21, // 87: reweave.control.v1.Result.erased_keys:type_name -> reweave.control.v1.ErasedKey
+	38, // 88: reweave.control.v1.LateAnswers.answers:type_name -> reweave.control.v1.LateAnswer
+	89, // [89:89] is the sub-list for method output_type
+	89, // [89:89] is the sub-list for method input_type
+	89, // [89:89] is the sub-list for extension type_name
+	89, // [89:89] is the sub-list for extension extendee
+	0,  // [0:89] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -4465,6 +4549,7 @@ func file_command_proto_init() {
 		(*Command_Advance)(nil),
 		(*Command_Settle)(nil),
 		(*Command_Release)(nil),
+		(*Command_Doubt)(nil),
 		(*Command_Erase)(nil),
 		(*Command_Split)(nil),
 		(*Command_ForgetErasures)(nil),
@@ -4490,7 +4575,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

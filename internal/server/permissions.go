@@ -34,6 +34,7 @@ var permitted = func() map[string][]pki.Role {
 		api.Feed_Replay_FullMethodName:            readers,
 		api.Feed_Settle_FullMethodName:            readers,
 		api.Feed_Release_FullMethodName:           readers,
+		api.Feed_Doubt_FullMethodName:             readers,
 		api.Feed_Attend_FullMethodName:            readers,
 
 		api.Admin_GetStatus_FullMethodName:       viewers,

@@ -153,6 +153,10 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 			l.consumers.ReinstateToRelease(op.Release, fork)
 		}
 		return l.consumers.Release(op.Release)
+	case *control.Command_Doubt:
+		if l.level.Has(levels.SeparateDoubts) {
+			return l.consumers.Doubt(op.Doubt)
+		}
 	case *control.Command_EndHold:
 		if l.level.Has(levels.LostHistories) {
 			return l.consumers.EndHold(consumers.Hold(op.EndHold), l.readingForks.Last().At)

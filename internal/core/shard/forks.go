@@ -137,6 +137,9 @@ func offsetsIn(command *control.Command) (fields []*uint64) {
 	if release := command.GetRelease(); release != nil {
 		fields = append(fields, &release.From)
 	}
+	if doubt := command.GetDoubt(); doubt != nil {
+		fields = append(fields, &doubt.To)
+	}
 	for _, span := range command.GetSettle().GetSpans() {
 		fields = append(fields, &span.From, &span.To)
 	}

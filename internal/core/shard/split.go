@@ -151,7 +151,7 @@ func (p *parts) divide(whole codec.Range, lower, upper *parts) {
 func isAboutMeters(command *control.Command) bool {
 	switch command.Op.(type) {
 	case *control.Command_Register, *control.Command_Unregister, *control.Command_GetConsumer, *control.Command_Confirm,
-		*control.Command_Claim, *control.Command_Advance, *control.Command_Settle, *control.Command_Release,
+		*control.Command_Claim, *control.Command_Advance, *control.Command_Settle, *control.Command_Release, *control.Command_Doubt,
 		*control.Command_Erase, *control.Command_ForgetErasures, *control.Command_BeginEpoch, *control.Command_EndHold, *control.Command_Ends, *control.Command_Split:
 		return false
 	}

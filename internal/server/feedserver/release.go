@@ -3,8 +3,13 @@ package feedserver
 import (
 	"context"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/topology"
 )
 
 // Release implements api.FeedServer.
@@ -15,5 +20,21 @@ func (s *Server) Release(ctx context.Context, r *api.ReleaseRequest) (*api.Relea
 			release.From = max(release.From, c.GetOffset())
 		}
 		return &control.Command{Op: &control.Command_Release{Release: release}}
+	})
+}
+
+// Doubt implements api.FeedServer.
+func (s *Server) Doubt(ctx context.Context, r *api.DoubtRequest) (*api.DoubtResponse, error) {
+	if r.Cursor == nil {
+		return nil, status.Error(codes.InvalidArgument, "the request has no cursor")
+	}
+	if !topology.Has(s.cfg.Topology(), levels.SeparateDoubts) {
+		return nil, status.Error(codes.Unimplemented, "it needs format level 6")
+	}
+	if err := s.checkConfirmed(ctx, r.Name, r.Cursor); err != nil {
+		return nil, err
+	}
+	return &api.DoubtResponse{}, inShards(ctx, s, r.Name, nil, []*api.Cursor{r.Cursor}, func([]*api.Cursor) *control.Command {
+		return &control.Command{Op: &control.Command_Doubt{Doubt: &control.Doubt{Name: r.Name, Holder: r.Holder, To: r.Cursor.Offset}}}
 	})
 }

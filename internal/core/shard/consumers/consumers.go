@@ -235,6 +235,20 @@ func (s *Registry) Claim(claim *control.Claim) *control.Result {
 	})
 }
 
+// Doubt lets a holder get past readings whose fate it does not know yet, without a new claim.
+func (s *Registry) Doubt(d *control.Doubt) *control.Result {
+	return s.withConsumer(d.GetName(), func(c *consumer) *control.Result {
+		if c.holder != d.GetHolder() {
+			return errFenced
+		}
+		if to := min(d.GetTo(), c.sent); c.confirmed < to {
+			s.doubt(c, span{c.confirmed, to})
+			c.confirmed = to
+		}
+		return nil
+	})
+}
+
 // doubt lists a span. Below the sixth level it joins the last one at the limit, and so lists the confirmed readings between them too.
 func (s *Registry) doubt(c *consumer, sp span) {
 	if n := len(c.inDoubt); n >= maxInDoubt && !s.Level.Has(levels.SeparateDoubts) || n > 0 && c.inDoubt[n-1].to == sp.from {
@@ -244,8 +258,8 @@ func (s *Registry) doubt(c *consumer, sp span) {
 	c.inDoubt = append(c.inDoubt, sp)
 }
 
-func (s *Registry) awaitsSettling(c *consumer) bool {
-	return s.Level.Has(levels.SeparateDoubts) && len(c.inDoubt) >= waitsAtSpans
+func (c *consumer) awaitsSettling(level levels.Level) bool {
+	return level.Has(levels.SeparateDoubts) && len(c.inDoubt) >= waitsAtSpans
 }
 
 // Advance lets a stream send more.
@@ -256,7 +270,7 @@ func (s *Registry) Advance(a *control.Advance) *control.Result {
 			return errFenced
 		case c.stream != a.Stream, c.began != a.Began:
 			return control.Failure(codes.Unavailable, "the same holder has opened another stream")
-		case s.awaitsSettling(c):
+		case c.awaitsSettling(s.Level):
 			return nil
 		}
 		c.sent = max(c.sent, min(a.To, c.confirmed+api.SubscriptionAhead, s.end()))
@@ -308,7 +322,7 @@ func (s *Registry) Len() int { return len(s.consumers) }
 func (s *Registry) Lags() []*api.ConsumerLag {
 	lags := make([]*api.ConsumerLag, len(s.consumers))
 	for i, c := range s.consumers {
-		lags[i] = &api.ConsumerLag{Name: c.name, OldestNeeded: c.oldestNeeded(), Confirmed: c.confirmed, AwaitsSettling: s.awaitsSettling(c)}
+		lags[i] = &api.ConsumerLag{Name: c.name, OldestNeeded: c.oldestNeeded(), Confirmed: c.confirmed, AwaitsSettling: c.awaitsSettling(s.Level)}
 		for _, doubt := range c.inDoubt {
 			lags[i].InDoubt += doubt.to - doubt.from
 		}

@@ -41,6 +41,8 @@ func (s *shard) execute(command *control.Command) *control.Result {
 		return s.Advance(op.Advance)
 	case *control.Command_Confirm:
 		return s.Confirm(op.Confirm)
+	case *control.Command_Doubt:
+		return s.Doubt(op.Doubt)
 	case *control.Command_Settle:
 		return s.Settle(op.Settle)
 	}
@@ -184,6 +186,13 @@ func TestASubscriptionSendsNothingTwiceAndForgetsNothing(t *testing.T) {
 			},
 			"confirm": func(t *rapid.T) {
 				run(&control.Command{Op: &control.Command_Confirm{Confirm: &control.Position{Name: "c", Offset: handled(pick(t).claim.Holder)}}})
+			},
+			"doubt": func(t *rapid.T) {
+				holder, to := pick(t).claim.Holder, rapid.Uint64Range(0, s.readings).Draw(t, "to")
+				r := run(&control.Command{Op: &control.Command_Doubt{Doubt: &control.Doubt{Name: "c", Holder: holder, To: to}}})
+				if taken := r.Code == 0; taken != (holder == inOffice) || taken && r.Confirmed < min(to, r.Sent) {
+					t.Fatalf("holder %x lists up to %d while %x has the shard: %v", holder, to, inOffice, r)
+				}
 			},
 			"settle": func(t *rapid.T) {
 				from := rapid.Uint64Range(0, s.readings).Draw(t, "from")
