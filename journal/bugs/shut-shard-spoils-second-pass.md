@@ -1,6 +1,6 @@
 # After an accepted loss, second passes end while the shards are shut, and give no readings
 
-**Found** by a model, as a tester of the core.
+**Found** by a model, as a tester of the core. Release 0.6 has it too.
 
 **How it shows.** Two stations hear 400 frames, and the second sends its copies 32 s late. All three replicas have every report when two nodes are lost. The operator accepts the loss, and opens the cluster 40 s later.
 The passes that were owed end meanwhile. The cluster has all the verdicts, and none of the 400 readings. If the two nodes come back with their disks instead, it has them all.
