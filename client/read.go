@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -56,8 +57,8 @@ type ReadOptions struct {
 	Selection *api.Selection
 	// WithTypes asks for the type of each reading's meter, which the batch's TypeOf gives.
 	WithTypes bool
-	// InDoubt asks for every reading that a lost cluster may have delivered before a restore. The handler must heed
-	// their InDoubt. Otherwise those that the restore found in a table or a topic come as erased, and only the rest with that flag.
+	// InDoubt says that the handler heeds a reading's InDoubt, which marks those that a lost cluster may have delivered before a
+	// restore. Without it, reading ends with ErrInDoubt at the first, unless this call began after that restore, with no cursors.
 	InDoubt bool
 	// OnStream, if set, is told each time that a node is asked for a shard. The shard's next batches come from that node.
 	OnStream func(shard uint32, server string)
@@ -74,6 +75,11 @@ type ReadOptions struct {
 // It returns when ctx ends, handle fails, or a node refuses for good, as with
 // OUT_OF_RANGE for a cursor that is no longer kept, or is of another history. It confirms nothing.
 func (c *Client) ReadReadings(ctx context.Context, options ReadOptions, handle func(*api.ReadingBatch) error) error {
+	if len(options.Cursors) == 0 && !options.InDoubt { // to know which restores it begins after. If no node says, it assumes fewer.
+		asking, cancel := context.WithTimeout(ctx, time.Second)
+		_, _ = c.Topology(asking)
+		cancel()
+	}
 	return read(ctx, c, options, feedOf[api.ReadingBatch]{api.FeedClient.ReadReadings, readingsExtent, func(e extent) *api.ReadingBatch {
 		return &api.ReadingBatch{Shard: e.shard, NextOffset: e.next, EndOffset: e.next, History: e.history}
 	}}, handle)
@@ -94,14 +100,15 @@ type extent struct {
 	sealed    bool
 	children  []uint32
 	history   uint64
+	doubted   bool // some of its readings are in doubt
 }
 
 func readingsExtent(b *api.ReadingBatch) extent {
-	return extent{b.Shard, b.NextOffset, b.EndOffset, len(b.Readings), b.Sealed, b.Children, b.History}
+	return extent{b.Shard, b.NextOffset, b.EndOffset, len(b.Readings), b.Sealed, b.Children, b.History, slices.ContainsFunc(b.Readings, (*api.Reading).GetInDoubt)}
 }
 
 func verdictsExtent(b *api.VerdictBatch) extent {
-	return extent{b.Shard, b.NextOffset, b.EndOffset, len(b.Verdicts), b.Sealed, b.Children, b.History}
+	return extent{b.Shard, b.NextOffset, b.EndOffset, len(b.Verdicts), b.Sealed, b.Children, b.History, false}
 }
 
 func (e extent) first() uint64 { return e.next - uint64(e.records) }
@@ -140,6 +147,9 @@ type feedOf[Batch any] struct {
 // It also ends one whose place has been moved.
 var errUndone = errors.New("a split may have been undone")
 
+// ErrInDoubt ends a reader that may have had some readings from a cluster that was lost. To give them could repeat some, and to leave them out could lose some.
+var ErrInDoubt = errors.New("a restore has left readings in doubt: set InDoubt in ReadOptions, discard those that you have by meter, session and counter, and go on from your cursors")
+
 // reader is one call of ReadReadings or ReadVerdicts.
 type reader[Batch any] struct {
 	*Client
@@ -149,6 +159,8 @@ type reader[Batch any] struct {
 	mu     sync.Mutex
 	place  Place                 // under mu
 	failed atomic.Pointer[error] // the handler's first, which no other shard's may hide
+	// beganIn is the first topology of a reader that came with no cursors. It has had nothing from the clusters that this replaced.
+	beganIn *api.Topology
 }
 
 func read[Batch any](ctx context.Context, c *Client, options ReadOptions, feed feedOf[Batch], handle func(*Batch) error) error {
@@ -177,6 +189,9 @@ func (r *reader[Batch]) walk(ctx context.Context) error {
 		return err
 	}
 	began := r.knownTopology().History()
+	if len(r.place.Cursors) == 0 {
+		r.beganIn = r.knownTopology()
+	}
 	first := withoutDescendants(shards, r.Shards)
 	if len(first) == 0 {
 		if first, err = r.Share.firstShards(shards); err != nil {
@@ -289,7 +304,11 @@ func (r *reader[Batch]) reenter(e extent) bool {
 }
 
 func (r *reader[Batch]) show(b *Batch, e extent) error {
-	if err := r.handle(b); err != nil {
+	err := ErrInDoubt
+	if !e.doubted || r.InDoubt || slices.ContainsFunc(r.beganIn.GetHistories(), func(h *api.History) bool { return h.Name == e.history }) {
+		err = r.handle(b)
+	}
+	if err != nil {
 		r.failed.CompareAndSwap(nil, &err)
 		return err
 	}
@@ -301,7 +320,7 @@ func (r *reader[Batch]) show(b *Batch, e extent) error {
 
 func (o *ReadOptions) request(at *position) *api.ReadRequest {
 	request := &api.ReadRequest{ConfirmedRepeatsOnly: o.ConfirmedRepeatsOnly, Stations: o.Stations, Selection: o.Selection, WithTypes: o.WithTypes, FollowsSplits: true, Consumer: o.Consumer}
-	request.LeadersEnd, request.TakesInDoubt = o.ToEnd && !at.begun, o.InDoubt
+	request.LeadersEnd, request.TakesInDoubt = o.ToEnd && !at.begun, true
 	switch {
 	case at.known:
 		request.Cursors = []*api.Cursor{{Shard: at.shard, Offset: at.next, History: at.history}}

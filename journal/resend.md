@@ -54,6 +54,10 @@ The stations' half would serve. But no command reads the table and the topic the
 A program with its own cursors that ignores `in_doubt` has no list to put a doubt on. It must get the reading or lose it.
 It gets what it got before: all but those that some store is known to have. With no store named, that is now everything since the backup, where it was only what had been spooled.
 
+It can also wait. Since release 0.7 the Go client asks for every reading in doubt, and ends with `ErrInDoubt` unless its caller heeds them or began after the restore. That also ends such a program's silent misses, and the manual's example now heeds them.
+The nodes could refuse every stream that lacks `takes_in_doubt`, which would cover other clients too. That was not built. It would stop the example of 0.6's manual after each restore, and a reader that is not registered would lose all that it had not read within a day.
+It would also stop the forwarders of 0.6, which probe the feed with such streams when their cursors have been deleted, and those of 0.5, which get just the right readings today if theirs is the only store.
+
 ## Runs
 
 `TestNoAcknowledgedReadingIsLostWithEveryDisk` has four real agents, 500 readings a second, a fifth of them repaired, and seven consumers that stop at different points. One agent is killed before the loss, and one in the outage.

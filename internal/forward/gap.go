@@ -59,7 +59,7 @@ func (s Source) FirstBatch(ctx context.Context, shard uint32, from client.Cursor
 	}
 	place, found := client.Place{Cursors: from}, errors.New("found")
 	place.Adopt(topology)
-	err = s.Client.ReadReadings(ctx, client.ReadOptions{Shards: []uint32{shard}, Cursors: from, Eras: place.Eras}, func(b *api.ReadingBatch) error {
+	err = s.Client.ReadReadings(ctx, client.ReadOptions{Shards: []uint32{shard}, Cursors: from, Eras: place.Eras, InDoubt: true}, func(b *api.ReadingBatch) error {
 		if b.Shard != shard {
 			return nil
 		}

@@ -3,6 +3,7 @@
 package forward_test
 
 import (
+	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +11,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
@@ -216,21 +220,44 @@ func TestAReaderThatIsNoWitnessGetsNoRepeatAfterARestore(t *testing.T) {
 	if got := read("--replay"); got != meters {
 		t.Errorf("its replay has %d readings", got)
 	}
-	var again, flagged int
-	check(c.admin.ReadReadings(t.Context(), client.ReadOptions{Cursors: heedless.Cursors, ToEnd: true}, func(b *api.ReadingBatch) error {
-		for _, r := range b.Readings {
-			if again++; r.InDoubt {
-				flagged++
-			}
+	count := func(options client.ReadOptions) (doubted int, _ error) {
+		options.ToEnd = true
+		err := c.admin.ReadReadings(t.Context(), options, func(b *api.ReadingBatch) error {
+			doubted += len(slices.DeleteFunc(b.Readings, func(r *api.Reading) bool { return !r.InDoubt }))
+			return nil
+		})
+		return doubted, err
+	}
+	if got, err := count(client.ReadOptions{Cursors: heedless.Cursors}); got > 0 || !errors.Is(err, client.ErrInDoubt) {
+		t.Errorf("a program that does not heed in_doubt got %d readings again, and %v", got, err)
+	}
+	for name, options := range map[string]client.ReadOptions{"heeds it": {Cursors: heedless.Cursors, InDoubt: true}, "is new": {}} {
+		if got, err := count(options); got != meters || err != nil {
+			t.Errorf("a program that %s got %d readings in doubt, and %v", name, got, err)
 		}
-		return nil
-	}))
+	}
+
+	conn := must(grpc.NewClient(c.nodes[0].Address, grpc.WithTransportCredentials(credentials.NewTLS(c.Admin.ClientTLS())), grpc.WithNoProxy()))
+	defer conn.Close()
+	var again, flagged int
+	for shard, offset := range heedless.Cursors {
+		request := &api.ReadRequest{Cursors: []*api.Cursor{{Shard: shard, Offset: offset}}, FollowsSplits: true, LeadersEnd: true}
+		for stream, atEnd := must(api.NewFeedClient(conn).ReadReadings(t.Context(), request)), false; !atEnd; {
+			b := must(stream.Recv())
+			for _, r := range b.Readings {
+				if again++; r.InDoubt {
+					flagged++
+				}
+			}
+			atEnd = b.NextOffset >= b.EndOffset
+		}
+	}
 	if flagged != again {
 		t.Errorf("%d of %d repeats are flagged", flagged, again)
 	}
 	knownbug.Expect(t, "restore-repeats-unwitnessed", func() error {
 		if again > 0 {
-			return fmt.Errorf("a program that does not heed in_doubt got %d readings again", again)
+			return fmt.Errorf("a program with a client of its own that does not heed in_doubt got %d readings again", again)
 		}
 		return nil
 	})

@@ -42,6 +42,7 @@ func verdictFeed(c *client.Client, shards *shardmap.Map) feed[*api.Verdict] {
 
 func readingFeed(c *client.Client, shards *shardmap.Map) feed[*api.Reading] {
 	return feed[*api.Reading]{shards, make([]numbering.Forks, shards.Len()), func(ctx context.Context, o client.ReadOptions, handle func([]*api.Reading, uint64, uint64) error) error {
+		o.InDoubt = true
 		return c.ReadReadings(ctx, o, func(b *api.ReadingBatch) error { return handle(b.Readings, b.NextOffset, b.EndOffset) })
 	}}
 }
