@@ -5,10 +5,10 @@
 **How it showed.** The network server ignored one gateway of nine, and nothing else failed. The forwarder's list of doubts grew by a span with each round: one in 6 s at 50 readings a second, and three a second at 9,000.
 At 4,096 spans the shard sent it nothing more, and the server got none of the next 1,000 frames of any gateway. `status` began with "healthy", though a later line gave the reason. The forwarder's log gave none. Nothing is lost, but all that waits becomes late, and no confirmed uplink is answered.
 
-At the light load that takes under seven hours from an empty list. By reading, late readings do the same unless `--settle-late` is given, and one station's backlog among live readings can make the first 2,048 spans.
+At the light load's pace, that would take about seven hours from an empty list. By reading, late readings do the same unless `--settle-late` is given, and one station's backlog among live readings can make the first 2,048 spans.
 
-**Promise.** docs/forward.md, "Readings in doubt": an ignored gateway puts in doubt only the readings that it alone heard. "Late readings" asks for doubts to be cleared every day, and names only full disks as the harm. Its commands settle nothing while a gateway is ignored, since the replay then exits with 1. Only docs/api.md gives the limit.
+**Promise.** docs/forward.md, "Readings in doubt": an ignored gateway puts in doubt only the readings that it alone heard. "Late readings" asks for doubts to be cleared every day, and names only full disks as the harm. By reading, its commands settle nothing while a gateway is ignored, since the replay then exits with 1. Only docs/api.md gives the limit.
 
 **Cause.** `consumers.awaitsSettling` supposes that each span is a failure of the holder. But `forward.Subscriber` ends a round, and so lists a span, to get past any reading that is late or set aside. Settling can part spans up to 2,048, and each round adds one more beyond that.
 
-**Script.** `experiments/finds/testdata/clients4/full-list-of-doubts-stops-forwarding`. Another holder of the name stands in for the hours between about 2,000 and 4,093 spans. With `FULL=1 RATE=9000 LIMIT_S=1500` the forwarder lists them all itself.
+**Script.** `experiments/finds/testdata/clients4/full-list-of-doubts-stops-forwarding`. Another holder of the name stands in for the hours between about 2,000 and 4,093 spans. It showed in both runs, and the control passed. `FULL=1 LIMIT_S=1500` does without that holder, and has not been run to its end: the forwarder passed 2,048 spans by itself, and then fell behind on busy cores at 2,258. While all readings are late, the spans join.
