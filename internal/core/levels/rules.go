@@ -87,5 +87,6 @@ const (
 	Hearings          Rule = Sixth // a meter's current session learns when its others were heard, and remembers its last reading
 	BoundedGuesses    Rule = Sixth // a report whose time is a guess is never dated after it came
 	ShutShardsHold    Rule = Sixth // while a shard is shut, no frame that is owed a try or a renewal expires, and no witnessed counter is closed
+	OwnRenewals       Rule = Sixth // a frame that waits for the operator outlasts the erasure of another meter at its address
 	WholeColdCounters Rule = Sixth // a session that ends keeps all of its unused counters
 )

@@ -140,3 +140,27 @@ func TestAWitnessedCounterStaysOpenForTwoDaysFromTheOpening(t *testing.T) {
 	}
 	r.wantCounters(m, 0)
 }
+
+func TestAnErasureEndsTheWaitOfNoOtherMeterAtItsAddress(t *testing.T) {
+	for _, profile := range []frame.Profile{frame.Plain, frame.Lean} {
+		r, m, gone := newRig(t), newMeter(1, profile, 0), newMeter(2, profile, 0)
+		gone.DevAddr, gone.session.Addr = m.DevAddr, m.session.Addr
+		for _, each := range []meter{m, gone} {
+			r.put(each)
+			r.execute(each.suspension())
+			r.send(each, 0, 1, 2)
+		}
+		r.erase(gone)
+		for range 20 {
+			r.now += 6 * time.Hour
+			r.run(2 * time.Second)
+		}
+		if k := r.state.Kept(); k.Waiting != k.Added/2 {
+			t.Errorf("%v: just the erased meter's frames should have gone: %+v", profile, k)
+		}
+		r.put(m)
+		r.run(time.Minute)
+		r.wantCounters(m, 0, 1, 2)
+		r.checkFollower()
+	}
+}

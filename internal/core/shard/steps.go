@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
 // step applies one of the kept frames.
@@ -49,6 +50,8 @@ func (d *delivery) step(data []byte) error {
 		}
 	case entry.RenewFrame:
 		d.renew(&s, layout.Addr(s.Report.Frame()))
+	case entry.RenewOwnFrame:
+		return d.renewOwn(&s, layout)
 	case entry.DeliverFrame:
 		return d.deliverKept(&s, layout)
 	case entry.PlainDelivered:
@@ -110,6 +113,23 @@ func (d *delivery) renew(s *entry.Step, addr frame.DevAddr) {
 		}
 	}
 	kept.Renew(d.kept, s.Number, addr, s.Report, s.Data, d.clock)
+}
+
+// renewOwn heeds only the erasures of the meters that have the frame's network key.
+func (d *delivery) renewOwn(s *entry.Step, layout *frame.Layout) error {
+	o, err := d.newOffer(s.Proof, layout, s.Report.Frame(), s.Report)
+	if err != nil || !d.level.Has(levels.OwnRenewals) {
+		return codec.ErrMalformed
+	}
+	o.Kept, o.Offset = true, s.Number
+	m, addr := d.sessions.At(o.Session), layout.Addr(o.data)
+	twins, _ := d.sessions.SharingKeys(m.EUI(), m.Addr(), m.NwkSKey())
+	if !m.Live() || isErased(d.parts, &o) || slices.ContainsFunc(twins, func(r table.Row) bool { return d.erased.HasKept(d.sessions.At(r).EUI(), s.Number) }) {
+		d.renew(s, addr)
+	} else {
+		kept.Renew(d.kept, s.Number, addr, s.Report, s.Data, d.clock)
+	}
+	return nil
 }
 
 // deliverKept offers a kept frame, which goes on waiting unless its counter then has a reading.

@@ -49,6 +49,8 @@ const (
 	NoteReadmitted
 	// NoteShut says that the shard still takes no reports, from the sixth level on.
 	NoteShut
+	// RenewOwnFrame is RenewFrame for one that bears some session's MIC, from the sixth level on. It is written as DeliverFrame is.
+	RenewOwnFrame
 )
 
 // The steps of second passes, from the fifth level on.
@@ -107,7 +109,7 @@ func (s *Step) append(dst []byte) []byte {
 		dst = le.AppendUint32(append(dst, byte(s.Follows)), s.Changes)
 	case MoveFrame, RenewFrame, MarkDue, Tried, Surveyed, Sorted, NoteDropped, AdvancePass, FinishPass, KeepAgain:
 		dst = le.AppendUint64(dst, s.Number)
-	case DeliverFrame:
+	case DeliverFrame, RenewOwnFrame:
 		dst = s.Proof.appendPlain(le.AppendUint64(dst, s.Number))
 	case DeliverAgain:
 		dst = s.Proof.appendPlain(dst)
@@ -134,7 +136,7 @@ func ReadStep(data []byte) (Step, error) {
 		s.Proof, s.Report = readPlainProof(c), record.NextReport(c)
 	case MoveFrame, RenewFrame, KeepAgain:
 		s.Number, s.Report = c.U64(), record.NextReport(c)
-	case DeliverFrame:
+	case DeliverFrame, RenewOwnFrame:
 		s.Number, s.Proof, s.Report = c.U64(), readPlainProof(c), record.NextReport(c)
 	case MarkDue, Tried, Surveyed, Sorted, NoteDropped, AdvancePass, FinishPass:
 		s.Number = c.U64()

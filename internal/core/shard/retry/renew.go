@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/table"
+	"fernmoor.example/reweave/internal/core/verify"
 )
 
 // The frames of a suspended session, or of twins, wait for an operator's decision, and the cluster has their keys all along. So
@@ -127,9 +128,31 @@ func (k *rounds) renew(a *attempt, firstOwed bool) {
 	for _, f := range a.frames {
 		switch age := k.clock() - k.shard.Kept.AddedAt(f.offset); {
 		case undecided && age >= renewAfter, age >= renewUnsearchedAfter && isOwed(f) && !k.mayBeErased(f):
-			k.leader.Write(entry.Step{Code: entry.RenewFrame, Number: f.offset, Report: f.report, Data: f.sources})
+			k.leader.Write(k.renewalOf(f))
 		}
 	}
+}
+
+// renewalOf says whose a frame is, if the shard would otherwise let it expire as one that may be an erased meter's.
+func (k *rounds) renewalOf(f keptFrame) entry.Step {
+	step := entry.Step{Code: entry.RenewFrame, Number: f.offset, Report: f.report, Data: f.sources}
+	if !k.leader.Level().Has(levels.OwnRenewals) || !k.mayBeErased(f) {
+		return step
+	}
+	all, layout := k.shard.Sessions, k.layoutOf(f.report)
+	for r := range all.Find(f.addr) {
+		if !sessions.AwaitsDecision(all, r) {
+			continue
+		}
+		var space [sessions.MostWays]sessions.Way
+		for _, w := range all.Ways().Append(space[:0], all.At(r), layout) {
+			if fcnt, own := verify.FindMIC(layout, f.report.Frame(), verify.Meter{Session: new(all.At(r).Keys(w.Usual)), Next: all.At(r).Next(), Odds: w.Odds}); own {
+				step.Code, step.Proof = entry.RenewOwnFrame, entry.Proof{Session: r, FCnt: fcnt, Usual: w.Usual}
+				return step
+			}
+		}
+	}
+	return step
 }
 
 // mayBeErased reports whether a frame may be from before an erasure at its address. Its bytes then have a deadline.
