@@ -214,7 +214,7 @@ func (g *Group) begin(stored consensus.Stored, p consensus.Point) {
 		Explain: func(term uint64, cause consensus.Cause) { g.logger.Info("an election", "term", term, "cause", cause) },
 		Loading: true, // so that nothing is applied before the machine can reach the core
 	}
-	opts.GivesUp = g.host.cfg.GivesUp
+	opts.GivesUp, opts.RoundTrip = g.host.cfg.GivesUp, g.host.cfg.RoundTrip
 	if taken := g.host.cfg.TakenEra; taken != nil {
 		opts.TakenEra = func(empty bool) uint64 { return taken(g.id, empty) }
 	}

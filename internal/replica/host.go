@@ -51,6 +51,8 @@ type Config struct {
 	Wanted func(GroupID)
 	// Lost gives the node's verdict on a peer. Without it, a group waits timing.Patience for any that falls silent.
 	Lost func(NodeID) bool
+	// RoundTrip is as in consensus.Options.
+	RoundTrip func(NodeID) time.Duration
 	// Zone, if set, returns a node's zone, so that a group which moves stays spread over them.
 	Zone func(NodeID) string
 	// TakenEra, if set, is consensus.Options.TakenEra for each group.

@@ -3,10 +3,11 @@ package consensus
 // Cause is why a term ends or begins. It is only reported: nothing is decided by it.
 type Cause string
 
-// A candidate gives the first five, and a leader the rest.
+// A candidate gives the first six, and a leader the rest.
 const (
 	noLeader     Cause = "it knows no leader"
 	leaderSilent Cause = "its leader fell silent"
+	leaderChoked Cause = "its leader's messages are seconds late"
 	leaderGone   Cause = "its leader's process ended"
 	leaderLeft   Cause = "its leader no longer leads"
 	askedToLead  Cause = "its leader asked it to take over"

@@ -141,6 +141,8 @@ type Options struct {
 	Truncated func() bool
 	// Fork, if set, returns the proposal that tells the machine of a new lineage, or nil if it need not hear. See doubt.go.
 	Fork func(lineage uint64) []byte
+	// RoundTrip, if set, says how long a message to a peer and its answer take just now, with their waits in queues.
+	RoundTrip func(NodeID) time.Duration
 	// Explain, if set, is told why the replica asks for votes in a term, or gives one up.
 	Explain func(term uint64, cause Cause)
 }

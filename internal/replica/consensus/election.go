@@ -25,6 +25,7 @@ type election struct {
 	gaveWay uint64
 	// outranked are those that have asked for a pre-vote with a log that cannot win this replica's.
 	outranked []NodeID
+	choke     choke
 }
 
 func (e *election) outranks() bool { return len(e.outranked) > 0 }
@@ -38,6 +39,9 @@ type earlyRequest struct {
 func (c *Core) tickElection() {
 	if c.leader != 0 && c.missed(c.leader, c.leaderHeard, missedAfter) {
 		c.leaderLost(leaderSilent)
+	}
+	if c.tickChoked(); c.leaderIsChoked() {
+		c.leaderLost(leaderChoked)
 	}
 	if c.leader != 0 && (c.now+ticks(c.opts.Spread))%second == 0 {
 		c.greetFollowers()
@@ -178,6 +182,10 @@ func (c *Core) onVoteRequest(from NodeID, m *Message) {
 		return
 	}
 	if m.Kind == PreVote {
+		if from != c.leader && c.leaderIsChoked() {
+			c.leaderLost(leaderChoked)
+			c.drain()
+		}
 		if c.role == raft.StateLeader || c.leader != 0 && c.leader != from {
 			c.peer(from).early = &earlyRequest{c.now, *m}
 			return

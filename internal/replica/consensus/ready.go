@@ -86,6 +86,9 @@ func (c *Core) drain() {
 func (c *Core) become(role raft.StateType, leader NodeID) {
 	was := c.role
 	c.role, c.leader = role, leader
+	if leader != 0 && leader != c.lastLeader {
+		c.choke = choke{clearAt: c.now}
+	}
 	if leader != 0 {
 		c.lastLeader, c.ledTerm, c.failures, c.forceAt = leader, c.Term, 0, 0
 		c.outranked, c.gathering = nil, gathering{}

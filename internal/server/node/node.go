@@ -110,6 +110,10 @@ func (n *Node) Open() (err error) {
 	}, replica.Config{
 		Transport: transport{n.mesh, n.Network, n.feeds}, Marks: n.Marks, KeepVote: n.KeepVote, Cores: n.Cores, DiskBytes: n.LogSizedFor,
 		Lost: func(peer replica.NodeID) bool { return !n.mesh.Alive(uint32(peer)) }, Final: n.layout.Reached(levels.Third), Fourth: n.layout.Reached(levels.Fourth),
+		RoundTrip: func(peer replica.NodeID) time.Duration {
+			trip, _ := n.mesh.RoundTrip(uint32(peer))
+			return trip
+		},
 		Zone:    func(id replica.NodeID) string { return topology.Find(n.layout.Get(), uint32(id)).GetZone() },
 		GivesUp: func() bool { return topology.Has(n.layout.Get(), levels.NamedHistories) },
 		TakenEra: func(group replica.GroupID, empty bool) uint64 {
