@@ -28,6 +28,8 @@ A member whose election is put off stays suspect meanwhile, as if it had started
 ## What failed
 
 - The first empty probes also went to blank replicas, whose answers for index 0 a leader ignores. The simulation showed a new member that never caught up.
+- To serve before a second election made an old gap likelier. A snapshot outlasts the term in which it began, and the next term's leader did not count its receiver as needing one. So if two more nodes were lost, commits waited 1.5 s for the skip, and not 0.4 s.
+  `TestTwoGapsAtOnceLoseNothing` showed that in 9 of 200 seeds. The stream now counts, and `TestAFollowerWhoseSnapshotOutlastsATermSoonSkips` fails without that.
 - A replica that had granted a pre-vote put off its own campaign by a turn. The simulation showed no gain, and real runs about 45 ms, so it was left out.
 
 ## Tests

@@ -152,7 +152,8 @@ func (c *Core) orderSkips() {
 		if c.keepsLastCopy() && !peer.gapped && p.State != tracker.StateSnapshot && p.Next > c.log.base.Index {
 			continue // it can apply them all. After any skip, however short, a snapshot with holes would take their place
 		}
-		hopeless := p.State == tracker.StateSnapshot || peer.full && c.now-peer.lagged < slowFor
+		// A stream outlasts the term in which it began, and the next one's probes get no answer meanwhile.
+		hopeless := p.State == tracker.StateSnapshot || peer.streaming && !peer.gapped || peer.full && c.now-peer.lagged < slowFor
 		if p.Match < to && (hopeless || waited >= skipAfter) {
 			end := Point{Applied: c.log.id(to), members: c.members}
 			m := Message{Kind: Skip, Term: c.Term, Echo: peer.fence, Config: c.endOf(peer.termInDoubt), Entries: []*pb.Entry{{Data: end.AppendTo(nil)}}}

@@ -189,3 +189,26 @@ func TestAmongFiveTheLeaderServesBetweenTheElectionsForTwoReturns(t *testing.T) 
 		w.settle()
 	})
 }
+
+func TestAFollowerWhoseSnapshotOutlastsATermSoonSkips(t *testing.T) {
+	amongFive(t, func(w *world, n []*node) {
+		w.awaitAck(time.Second)
+		leader := w.leader()
+		n = slices.DeleteFunc(n, func(each *node) bool { return each == leader })
+		behind, restarted := n[0], n[1]
+		behind.kill()
+		w.wait(5 * time.Second)
+		w.snapshotTakes = time.Hour
+		w.compact()
+		w.wait(time.Second)
+		behind.start()
+		w.wait(2 * time.Second)
+		restarted.kill()
+		restarted.start()
+		w.wait(2 * time.Second)
+		n[2].kill()
+		n[3].kill()
+		w.wait(100 * ms)
+		w.awaitAck(700 * ms)
+	})
+}
