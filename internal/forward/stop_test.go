@@ -63,8 +63,8 @@ func (c *cluster) stopWithQueue(readings uint32, meanwhile func()) *queue {
 	})
 	source := forward.Source{Client: c.admin, Name: consumerName + "/queue", Log: slog.New(slog.DiscardHandler), Counts: new(forward.Counts)}
 	check((&forward.Subscriber{Source: source, Target: target, DropsOvertaken: true, Hurry: stop, Queued: func() map[uint32]int {
-		if ctx.Err() == nil { // as the round begins
-			return nil
+		if ctx.Err() == nil { // it moves only during the stop
+			return map[uint32]int{0: len(target.waiting)}
 		}
 		once()
 		return map[uint32]int{0: target.advance()}

@@ -86,8 +86,8 @@ func (s Source) owed(ctx context.Context, get func(context.Context, string) (*ap
 // Subscriber gives a Target each reading of a named subscription once, or
 // leaves it on the subscription's in-doubt list.
 //
-// A confirmation covers all before it. So to get past a reading that is unsure or set aside, the
-// subscriber ends its round: it gives back the unsent readings, has the rest listed as in doubt, and
+// A confirmation covers all before it. So to get past a reading that is unsure or set aside, the subscriber
+// has it listed (listing.go). Where it cannot, it ends its round: it gives back the unsent readings, has the rest listed as in doubt, and
 // settles those that it knows to have arrived. It does the same when the target fails, and so holds
 // nothing while it waits. Unless Repeats is set, it never sends a reading that is listed, which a replay would double.
 type Subscriber struct {
@@ -318,6 +318,9 @@ func (s *Subscriber) awaitsAnswers(book *tracker) bool {
 func (s *Subscriber) relay(ctx, work context.Context, book *tracker, received <-chan *api.ReadingBatch) error {
 	ticker := time.NewTicker(pollEvery)
 	defer ticker.Stop()
+	listing, stopListing := context.WithCancel(work)
+	defer book.listings.Wait()
+	defer stopListing()
 	drainedAt := time.Now() // each batch that waits has been read since
 	for ctx.Err() == nil && work.Err() == nil {
 		if len(received) == 0 {
@@ -339,6 +342,7 @@ func (s *Subscriber) relay(ctx, work context.Context, book *tracker, received <-
 			}
 		case now := <-ticker.C:
 			book.confirmDelivered()
+			s.keepListing(listing, book, now)
 			s.awaitsAnswers(book)
 			if book.isBlocked(now) {
 				return nil
@@ -491,8 +495,12 @@ func (s *Subscriber) review(b *api.ReadingBatch) {
 	delete(s.unlisted, b.Shard)
 	s.settler.add(left)
 	if !s.Repeats && (count(b.InDoubt) > count(deliveredSpans(left)) || slices.ContainsFunc(b.Readings, (*api.Reading).GetInDoubt)) {
-		s.doubtNote.Do(func() {
-			s.Log.Warn("readings are in doubt; `reweave consumers list` counts them, and --replay sends them again", "consumer", s.Name)
-		})
+		s.noteDoubts()
 	}
+}
+
+func (s *Subscriber) noteDoubts() {
+	s.doubtNote.Do(func() {
+		s.Log.Warn("readings are in doubt; `reweave consumers list` counts them, and --replay sends them again", "consumer", s.Name)
+	})
 }

@@ -2,6 +2,7 @@ package forward
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -9,22 +10,25 @@ import (
 	"fernmoor.example/reweave/client"
 )
 
-// A reading that is unsure or set aside holds up its shard's confirmations for
+// A reading that is unsure or set aside, and cannot be listed within the round, holds up its shard's confirmations for
 // at most blockedFor, or until half of what the cluster may send ahead is used.
 const blockedFor = 5 * time.Second
 
 // tracker follows one subscription's readings until they are confirmed.
 type tracker struct {
-	confirm   func(*api.ReadingBatch)
-	delivered *atomic.Uint64
-	shards    map[uint32]*account
-	listed    map[uint32]int // see client.SubscribeOptions
+	confirm    func(*api.ReadingBatch)
+	delivered  *atomic.Uint64
+	shards     map[uint32]*account
+	listed     map[uint32]int // see client.SubscribeOptions
+	listings   sync.WaitGroup
+	cannotList bool // the cluster is below level 6
 }
 
 // account is what one shard has in hand, oldest first.
 type account struct {
 	batches  []inHand
 	readings int
+	listing  *listing // or nil
 }
 
 type inHand struct {
@@ -55,7 +59,7 @@ func (l *tracker) add(b *api.ReadingBatch, now time.Time) []*Item {
 // confirmDelivered confirms each shard up to its first reading that may be missing.
 func (l *tracker) confirmDelivered() {
 	for _, a := range l.shards {
-		for len(a.batches) > 0 {
+		for len(a.batches) > 0 && a.listing == nil {
 			first := &a.batches[0]
 			for first.done < len(first.items) && first.items[first.done].Fate() == Delivered {
 				first.done++
@@ -83,7 +87,9 @@ func (l *tracker) backlogAfter(b *api.ReadingBatch) uint64 {
 // isBlocked reports whether it is time to subscribe anew. It follows confirmDelivered.
 func (l *tracker) isBlocked(now time.Time) bool {
 	for shard, a := range l.shards {
-		if len(a.batches) == 0 {
+		if a.listing != nil && (a.listing.failed || now.Sub(a.listing.since) >= blockedFor) {
+			return true
+		} else if a.listing != nil || len(a.batches) == 0 {
 			continue
 		}
 		first := a.batches[0]
@@ -166,13 +172,18 @@ func (l *tracker) close() (left map[uint32][]*Item) {
 	left = map[uint32][]*Item{}
 	for shard, a := range l.shards {
 		for _, b := range a.batches {
-			left[shard] = append(left[shard], b.items...)
-			for _, p := range b.items[b.done:] {
-				if p.Fate() == Delivered {
-					l.delivered.Add(1)
-				}
-			}
+			left[shard] = append(left[shard], l.retire(b)...)
 		}
 	}
 	return left
+}
+
+// retire counts what has been delivered of a batch that will not be confirmed, and returns its items.
+func (l *tracker) retire(b inHand) []*Item {
+	for _, p := range b.items[b.done:] {
+		if p.Fate() == Delivered {
+			l.delivered.Add(1)
+		}
+	}
+	return b.items
 }

@@ -9,6 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"pgregory.net/rapid"
 
 	"fernmoor.example/reweave/api"
@@ -53,17 +55,69 @@ func TestARoundConfirmsOnlyTheDeliveredAndGivesBackOnlyTheUnsent(t *testing.T) {
 }
 
 func TestALateReadingHoldsUpConfirmationsForHalfASecondAtMost(t *testing.T) {
+	for _, c := range []struct {
+		answer            error
+		queued            int
+		listed, confirmed int
+		endsRoundAfter    time.Duration
+	}{
+		{nil, 0, 2, 1, time.Hour},
+		{errors.New("it may have been listed"), 0, 0, 0, 0},
+		{status.Error(codes.Unimplemented, "level 5"), 0, 0, 0, blockedFor},
+		{nil, 1, 0, 0, blockedFor},
+	} {
+		var confirmed int
+		book, began := newTracker(func(*api.ReadingBatch) { confirmed++ }, new(atomic.Uint64)), time.Now()
+		items := book.add(&api.ReadingBatch{Readings: []*api.Reading{{}, {Offset: 1}}, NextOffset: 2}, began)
+		next := book.add(&api.ReadingBatch{Readings: []*api.Reading{{Offset: 2}}, NextOffset: 3}, began)[0]
+		items[0].SetFate(Unsure)
+		items[1].SetFate(Delivered)
+		book.listOverdue(func(b *api.ReadingBatch) error {
+			if b.NextOffset != 2 {
+				t.Error("it lists a reading that it may yet give back")
+			}
+			return c.answer
+		}, map[uint32]int{0: c.queued}, began.Add(500*time.Millisecond))
+		book.listings.Wait()
+		next.SetFate(Delivered)
+		listed := len(book.takeListed())
+		if book.confirmDelivered(); listed != c.listed || confirmed != c.confirmed {
+			t.Errorf("%+v: %d readings are listed, and %d batches confirmed", c, listed, confirmed)
+		}
+		for _, after := range []time.Duration{time.Second, blockedFor} {
+			if ends := book.isBlocked(began.Add(after)); ends != (after >= c.endsRoundAfter) {
+				t.Errorf("%+v: whether the round ends after %v is %t", c, after, ends)
+			}
+		}
+	}
+}
+
+func TestAGatewaysQueueHoldsUpConfirmationsForHalfASecondAtMost(t *testing.T) {
 	book, began := newTracker(func(*api.ReadingBatch) {}, new(atomic.Uint64)), time.Now()
 	items := book.add(&api.ReadingBatch{Readings: []*api.Reading{{}, {Offset: 1}}, NextOffset: 2}, began)
-	items[0].SetFate(Unsure)
+	items[0].SetFate(SetAside)
 	items[1].SetFate(Delivered)
-	book.confirmDelivered()
-	knownbug.Expect(t, "ignored-gateway-widens-a-kills-doubts", func() error {
-		if !book.isBlocked(began.Add(500 * time.Millisecond)) {
-			return errors.New("the round goes on, so a kill would leave the delivered reading in doubt")
+	later := began.Add(500 * time.Millisecond)
+	book.listOverdue(func(*api.ReadingBatch) error { return nil }, map[uint32]int{0: 1}, later)
+	book.listings.Wait()
+	knownbug.Expect(t, "queue-holds-up-confirmations", func() error {
+		if len(book.takeListed()) == 0 && !book.isBlocked(later) {
+			return errors.New("a kill would leave the delivered reading in doubt")
 		}
 		return nil
 	})
+}
+
+func TestNothingIsConfirmedThatMayHaveBeenListed(t *testing.T) {
+	book := newTracker(func(*api.ReadingBatch) { t.Error("it would stay in doubt") }, new(atomic.Uint64))
+	item := book.add(&api.ReadingBatch{Readings: []*api.Reading{{}}, NextOffset: 1}, time.Time{})[0]
+	item.SetFate(SetAside)
+	book.listOverdue(func(*api.ReadingBatch) error { return context.Canceled }, nil, time.Now())
+	book.listings.Wait()
+	item.SetFate(Delivered)
+	if book.takeListed(); len(book.close()[0]) != 1 {
+		t.Error("the round's end does not settle it")
+	}
 }
 
 func TestAGroupNeverHasAParentAndItsChild(t *testing.T) {

@@ -11,8 +11,11 @@
 **Tried.** With `blockedFor` at 400 ms, the script's kill left 0.3 s in doubt. Beside a waiting shard, the slowest reading then took 0.5 s, against 0.3 s. Both are single runs on loopback.
 It was not kept. No shard is read while a round ends, which takes several round trips to the cluster and up to 200 ms for the server's answers. One ignored gateway would bring that pause twelve times as often, at the expense of meters' answers. That was not measured on a slow link or under load.
 
-**It is open.** The manual gives the bound. A fix with no such pause needs a way to confirm past a reading and list it as in doubt, without ending the stream.
+**Fix.** A new call, `Doubt`, lists a holder's readings before an offset while its stream goes on. After 250 ms the forwarder has it list the batches in which nothing is under way, and settles those readings that have arrived. No shard pauses for that. The script's kill then left 0.1 s in doubt.
+`Confirm` with `began` could have listed them too, but no later holder fences it, and below level 5 it would have confirmed them unlisted.
 
-**Test.** `TestALateReadingHoldsUpConfirmationsForHalfASecondAtMost` is expected to fail.
+**What remains.** The round still ends after 5 s instead, below level 6, for a target that discards repeats, and in a shard whose [queue](gateways-queue-widens-a-kills-doubts.md) has grown in this round. That is listed as `queue-holds-up-confirmations`, and `TestAGatewaysQueueHoldsUpConfirmationsForHalfASecondAtMost` is expected to fail.
 
-**Script.** `experiments/finds/testdata/edge/ignored-gateway-widens-a-kills-doubts`.
+**Cost.** While readings fall into doubt, their shard takes up to eight more commits a second.
+
+**Tests.** `TestALateReadingHoldsUpConfirmationsForHalfASecondAtMost`, `TestNothingIsConfirmedThatMayHaveBeenListed` and `TestAListedReadingStaysInDoubtWhenItsStreamBreaks` in `forward`, `consumers.TestASubscriptionSendsNothingTwiceAndForgetsNothing`, and `TestFinds/ignored-gateway-widens-a-kills-doubts`.

@@ -1,0 +1,82 @@
+package forward
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+)
+
+// A confirmation covers all before it, so a kill leaves in doubt all that has followed a reading which is unsure or set aside.
+// After listAfter, the cluster is asked to list that reading's batch and the next ones, and those that have arrived are settled.
+const listAfter = 250 * time.Millisecond
+
+// listing is such a request. Its shard confirms nothing until it is known to have succeeded, since
+// the readings that it may have listed must be settled. If it fails, the round's end sees to that.
+type listing struct {
+	batches int
+	since   time.Time
+	outcome chan error
+	failed  bool
+}
+
+// overdue returns how many of the first batches are to be listed. It follows confirmDelivered.
+func (a *account) overdue(ahead int, now time.Time) (batches int) {
+	if a.listing != nil || len(a.batches) == 0 || now.Sub(a.batches[0].since) < listAfter && a.readings < ahead/4 {
+		return 0
+	}
+	for batches < len(a.batches) && !slices.ContainsFunc(a.batches[batches].items, func(p *Item) bool { return p.Fate().underWay() }) {
+		batches++
+	}
+	return batches
+}
+
+// listOverdue waits for no answer, so that a shard which waits holds up no other. It passes over a shard whose
+// queue has grown in this round, since only a new round has the cluster send fewer ahead for that.
+func (l *tracker) listOverdue(list func(*api.ReadingBatch) error, queued map[uint32]int, now time.Time) {
+	for shard, a := range l.shards {
+		if n := a.overdue(l.ahead(shard), now); n > 0 && !l.cannotList && queued[shard] <= l.listed[shard] {
+			last, outcome := a.batches[n-1].batch, make(chan error, 1)
+			a.listing = &listing{batches: n, since: now, outcome: outcome}
+			l.listings.Go(func() { outcome <- list(last) })
+		}
+	}
+}
+
+// takeListed returns the items that the cluster has listed since the last call, and forgets them.
+func (l *tracker) takeListed() (items []*Item) {
+	for _, a := range l.shards {
+		if a.listing == nil || len(a.listing.outcome) == 0 {
+			continue
+		}
+		switch err := <-a.listing.outcome; {
+		case err == nil:
+			for _, b := range a.batches[:a.listing.batches] {
+				items, a.readings = append(items, l.retire(b)...), a.readings-len(b.items)
+			}
+			a.batches, a.listing = slices.Delete(a.batches, 0, a.listing.batches), nil
+		case status.Code(err) == codes.Unimplemented:
+			a.listing, l.cannotList = nil, true
+		default:
+			a.listing.failed = true
+		}
+	}
+	return items
+}
+
+// keepListing is not for a target that is sent its readings in doubt again, which takes a new round.
+func (s *Subscriber) keepListing(ctx context.Context, book *tracker, now time.Time) {
+	if s.Repeats {
+		return
+	}
+	if listed := book.takeListed(); len(listed) > 0 {
+		s.settler.add(listed)
+		s.noteDoubts()
+	}
+	book.confirmDelivered()
+	book.listOverdue(func(b *api.ReadingBatch) error { return s.subscription.Doubt(ctx, b) }, s.queuedByShard(), now)
+}
