@@ -369,8 +369,10 @@ type SearchAgainReply struct {
 	// Its time of day, by which it dates the reports that it takes.
 	UnixMs int64 `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// The nodes among which it chooses gatherers, and the groups that it leads. Release 0.6 gives neither.
-	InReach       []uint32 `protobuf:"varint,5,rep,packed,name=in_reach,json=inReach,proto3" json:"in_reach,omitempty"`
-	Leads         []uint32 `protobuf:"varint,6,rep,packed,name=leads,proto3" json:"leads,omitempty"`
+	InReach []uint32 `protobuf:"varint,5,rep,packed,name=in_reach,json=inReach,proto3" json:"in_reach,omitempty"`
+	Leads   []uint32 `protobuf:"varint,6,rep,packed,name=leads,proto3" json:"leads,omitempty"`
+	// The longest that any candidate, referral or stray of its search has been on its way. Release 0.6 does not say.
+	UnansweredMs  uint32 `protobuf:"varint,7,opt,name=unanswered_ms,json=unansweredMs,proto3" json:"unanswered_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,6 +449,13 @@ func (x *SearchAgainReply) GetLeads() []uint32 {
 	return nil
 }
 
+func (x *SearchAgainReply) GetUnansweredMs() uint32 {
+	if x != nil {
+		return x.UnansweredMs
+	}
+	return 0
+}
+
 var File_secondpass_proto protoreflect.FileDescriptor
 
 const file_secondpass_proto_rawDesc = "" +
@@ -479,14 +488,15 @@ const file_secondpass_proto_rawDesc = "" +
 	"\fsweep_shards\x18\x02 \x03(\rR\vsweepShards\x12\x1f\n" +
 	"\vsweep_addrs\x18\x03 \x03(\aR\n" +
 	"sweepAddrs\x12\x19\n" +
-	"\bfor_node\x18\x04 \x01(\rR\aforNode\"\xc7\x01\n" +
+	"\bfor_node\x18\x04 \x01(\rR\aforNode\"\xec\x01\n" +
 	"\x10SearchAgainReply\x129\n" +
 	"\arefused\x18\x01 \x03(\v2\x1f.reweave.control.v1.UnexplainedR\arefused\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x06R\x05start\x12\x18\n" +
 	"\adropped\x18\x03 \x01(\x04R\adropped\x12\x17\n" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12\x19\n" +
 	"\bin_reach\x18\x05 \x03(\rR\ainReach\x12\x14\n" +
-	"\x05leads\x18\x06 \x03(\rR\x05leadsB+Z)fernmoor.example/reweave/internal/controlb\x06proto3"
+	"\x05leads\x18\x06 \x03(\rR\x05leads\x12#\n" +
+	"\runanswered_ms\x18\a \x01(\rR\funansweredMsB+Z)fernmoor.example/reweave/internal/controlb\x06proto3"
 
 var (
 	file_secondpass_proto_rawDescOnce sync.Once

@@ -365,6 +365,11 @@ func (m *SearchAgainReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnansweredMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnansweredMs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Leads) > 0 {
 		var pksize2 int
 		for _, num := range m.Leads {
@@ -593,6 +598,9 @@ func (m *SearchAgainReply) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.UnansweredMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnansweredMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1742,6 +1750,25 @@ func (m *SearchAgainReply) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Leads", wireType)
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnansweredMs", wireType)
+			}
+			m.UnansweredMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnansweredMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -14,3 +14,7 @@ By the code, strays and candidates that are queued on its connections go when th
 **Right.** A copy that is given up after the way to its gatherer has broken or been choked is owed a second pass, as in [waiting-shard-loses-repairs](waiting-shard-loses-repairs.md). An unfit node might also gather nothing, if all nodes agree on that.
 
 **Script.** `experiments/finds/testdata/core4/choked-gatherer-loses-repairs`.
+
+**Fix.** A round trip of over 2.5 s to a node in reach hampers the search, and so do ways that keep changing: see [waiting-shard-loses-repairs](waiting-shard-loses-repairs.md). The choked node still gathers, so those readings come late, from the pass.
+
+**Test.** `TestRepairsOutlastAChokedGatherer` in the simulation. A thin uplink did not show the bug there, and a link that grows ever later does. The script now gets 800 of 800.

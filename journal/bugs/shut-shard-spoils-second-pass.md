@@ -14,3 +14,8 @@ A declined request is sent again for `timing.Try`, 8 s, and only then counts in 
 **Right.** Passes wait while any shard is shut. A search is also not whole while any of its candidates still waits for an answer, whatever the reason.
 
 **Script.** `experiments/finds/testdata/core4/shut-shard-spoils-second-pass`.
+
+**Fix.** No round begins while any shard is shut. After its 4 s, a search waits until every node has had answers to all that it had sent by then (`round.awaitAnswers`), and is whole only if none was lost. Lost referrals now count too.
+Each node gives the age of its oldest call, and not a count, so other rounds and live searches cannot hold one up for longer than a call lasts. A node of release 0.6 gives none, and is judged as before.
+
+**Test.** `TestASecondPassWaitsForShutShards` in the simulation. The script now gets 400 of 400.

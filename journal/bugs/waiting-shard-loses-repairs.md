@@ -15,3 +15,10 @@ A shard that is shut after an accepted loss declines candidates too (internal/se
 **Right.** A copy that is given up while some shard has no leader or is shut, or whose candidates found no leader, is owed a second pass. `NoteSpoilt` does that already for the end of an outage.
 
 **Script.** `experiments/finds/testdata/core4/waiting-shard-loses-repairs`.
+
+**Fix.** Each node judges whether its search is *hampered* (internal/server/routing/hampered.go). It is if a shard is shut, or if for `timing.Unanswered`, 2.5 s, a shard has had no leader or a candidate, referral or stray no answer. It also is while the ways to the other nodes keep changing.
+Its leaders then write `NoteSpoilt`, which is in time, since a copy is held for 4 s. No format changes. Waiting for the candidate to fail would not do: that takes 8 s, and may happen on another node.
+
+**What is left.** A failover makes no pass owed, on purpose. So a gatherer that dies still takes along any stray that is not sent again, which a node that is short of CPU does not do.
+
+**Tests.** `TestRepairsOutlastAShardThatWaits` and `TestAFailoverMakesNoSecondPassOwed` in the simulation, and `TestOnlyMoreThanAFailoverHampersTheSearch`. The script now gets 400 of 400.

@@ -16,6 +16,8 @@ const (
 	// Once searches wait for SearchOverdue, likely noise gets none. One that has waited SearchLate is shed.
 	SearchOverdue = 3 * time.Second
 	SearchLate    = 7 * time.Second
+	// Once its strays or candidates have been Unanswered for so long, it is owed a second pass.
+	Unanswered = 2500 * time.Millisecond
 )
 
 // CopiesLast is how long after a copy has come its own search may still give a reading. That may be late, and its candidates may then wait for a leader.

@@ -65,6 +65,8 @@ func TestOrder(t *testing.T) {
 		{Election + Heartbeat, OutOfTouch, "a stream outlasts an election"},
 
 		{UplinkLag + SiblingsCome, Hold, "the last sibling is searched before the first is given up"},
+		{2 * failover, Unanswered, "a failover makes no second pass owed"},
+		{2*SiblingsCome + Unanswered + 2*Watch + ShardTick, Hold, "a copy whose candidates get no answer is owed a pass before it is given up"},
 		{SiblingsCome, Resume, "a new leader's searches are due before it gives up on any"},
 		{SiblingsCome + SearchOverdue, Hold, "noise is left out while the other copies are still held"},
 		{SiblingsCome + SearchLate + CommitWait + failover, Deadline, "a search that is not shed can deliver in time"},

@@ -36,7 +36,11 @@ func (r *Router) Resolve(number int, resolution *control.Resolution) {
 // Refer asks a shard whether one of its meters sent a copy.
 func (r *Router) Refer(number int, stray *control.Stray) { r.note(number, Refer, stray) }
 
-func noReply([]byte, bool) {}
+func (r *Router) notesEnded(_ []byte, served bool) {
+	if !served {
+		r.lostNotes.Add(1)
+	}
+}
 
 func (r *Router) note(number int, kind Kind, message note) {
 	n, size := &r.notes[number], message.SizeVT()
@@ -74,7 +78,7 @@ func (r *Router) sendNotes(number int) {
 	n.body = make([]byte, 0, len(body)+len(body)/4)
 	n.mu.Unlock()
 	if len(body) > 0 {
-		r.sendOrHandDown(number, call{kind: Notes, body: body, done: noReply}, timing.Hold)
+		r.sendOrHandDown(number, Notes, body, r.notesEnded, timing.Hold)
 	}
 }
 

@@ -42,19 +42,24 @@ func EncodeOutcome(o intake.Outcome) []byte {
 
 // Try sends candidates to a shard's leader. The reply is a finding, or empty.
 func (r *Router) Try(number int, candidates *control.Candidates, done func(reply []byte, ok bool)) {
-	r.sendOrHandDown(number, call{kind: Try, body: control.Encode(candidates), done: done}, timing.Try)
+	r.sendOrHandDown(number, Try, control.Encode(candidates), done, timing.Try)
 }
 
 // sendOrHandDown sends a call of the search. If its shard is sealed, it goes to both children, and
 // done is called for each. A shard does nothing with addresses and held copies that are not its own.
-func (r *Router) sendOrHandDown(number int, c call, timeout time.Duration) {
-	deadline := r.cfg.Process.Now() + timeout // which an erasure counts on
-	c.moved = func() {
+func (r *Router) sendOrHandDown(number int, kind Kind, body []byte, done func(reply []byte, ok bool), timeout time.Duration) {
+	now := r.cfg.Process.Now()
+	deadline, waiting := now+timeout, r.unanswered.sentAt(now) // an erasure counts on that deadline
+	waiting.Add(1)
+	r.send(number, call{kind: kind, body: body, done: func(reply []byte, ok bool) {
+		done(reply, ok)
+		waiting.Add(-1) // only now, so that a failure has been counted once nothing waits
+	}, moved: func() {
 		for _, child := range r.Map().Children(number) {
-			r.sendOrHandDown(child, c, deadline-r.cfg.Process.Now())
+			r.sendOrHandDown(child, kind, body, done, deadline-r.cfg.Process.Now())
 		}
-	}
-	r.send(number, c, timeout)
+		waiting.Add(-1)
+	}}, timeout)
 }
 
 // Execute runs a command through a group's log. Its errors are gRPC statuses.

@@ -5,6 +5,7 @@ package routing
 import (
 	"encoding/binary"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -60,6 +61,10 @@ type Router struct {
 	notes  [topology.MaxGroups]notes
 	owed   owed
 	pauses loop.Pauses
+
+	unanswered unanswered
+	lostNotes  atomic.Uint64
+	hampers    hampers
 
 	mu   sync.Mutex
 	core *route.Router[call]
@@ -187,6 +192,7 @@ func (r *Router) Pulse() {
 	if !r.core.Due(now) { // only Step changes that, and only this calls it
 		return
 	}
+	r.watchSearch(now)
 	r.ways = r.ways[:0]
 	for group := range r.Map().Len() + 1 { // the metadata group may be the last
 		r.ways = append(r.ways, r.waysTo(group))

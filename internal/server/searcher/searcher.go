@@ -53,9 +53,9 @@ func New(node Node, cfg search.Config) *Searcher {
 }
 
 // Dropped counts the searches of second passes that have been left out, or whose candidates found no leader,
-// and the times when strays may have missed their siblings.
+// and the times when strays may have missed their siblings, or referrals their shards.
 func (s *Searcher) Dropped() uint64 {
-	return s.pool.DroppedAgain() + s.untriedAgain.Load() + uint64(s.node.Router.Reroutes())
+	return s.pool.DroppedAgain() + s.untriedAgain.Load() + uint64(s.node.Router.Reroutes()) + s.node.Router.LostNotes()
 }
 
 // Pool returns the copies that wait.

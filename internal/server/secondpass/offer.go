@@ -40,9 +40,29 @@ func (r *round) search(ctx context.Context, groups []unexplained.Group) (whole b
 	if err != nil {
 		return false, err
 	}
-	loop.Sleep(ctx, r.Process, timing.Hold)
-	after, err := r.survey(ctx)
-	return maps.Equal(before.epochs, after.epochs), err
+	// Strays that were slow to come set off searches of their own, which need their time too.
+	for range 2 {
+		loop.Sleep(ctx, r.Process, timing.Hold)
+		held := r.Process.Now()
+		if whole, err = r.awaitAnswers(ctx, before); !whole || r.Process.Now()-held < timing.Choked {
+			break
+		}
+	}
+	return whole, err
+}
+
+// awaitAnswers waits until all that the nodes' searches have sent so far has been answered, and reports false if any may have been lost.
+func (r *round) awaitAnswers(ctx context.Context, before survey) (whole bool, err error) {
+	for began := r.Process.Now(); ; loop.Sleep(ctx, r.Process, timing.Watch) {
+		waited := r.Process.Now() - began
+		after, err := r.survey(ctx)
+		switch {
+		case err != nil || !maps.Equal(before.epochs, after.epochs) || waited > 2*timing.Try:
+			return false, err
+		case after.unanswered <= waited:
+			return true, nil
+		}
+	}
 }
 
 // searchAll goes on until each group has been in a search that was whole. After one that was
@@ -154,7 +174,8 @@ func (w *Worker) SearchAgain(ctx context.Context, request *control.SearchAgainRe
 	if err := w.oweSweeps(ctx, request); err != nil {
 		return nil, err
 	}
-	reply, byShard := &control.SearchAgainReply{Start: w.start, Dropped: w.Dropped(), InReach: w.Router.InReach()}, map[int][]*control.Unexplained{}
+	unanswered := uint32(w.Router.Unanswered().Milliseconds()) // read first, since what ends meanwhile may count as dropped
+	reply, byShard := &control.SearchAgainReply{UnansweredMs: unanswered, Start: w.start, Dropped: w.Dropped(), InReach: w.Router.InReach()}, map[int][]*control.Unexplained{}
 	for _, lead := range w.Router.Claims() {
 		reply.Leads = append(reply.Leads, lead.Group)
 	}

@@ -22,6 +22,8 @@ type epoch struct{ start, dropped uint64 }
 type survey struct {
 	epochs map[uint32]epoch
 	skew   time.Duration // the most that their times of day differ by
+	// unanswered is the longest that anything which their searches have sent has been on its way.
+	unanswered time.Duration
 }
 
 // survey fails while a shard has no leader, for which candidates may be waiting, and while the nodes may send strays to different gatherers.
@@ -36,6 +38,7 @@ func (r *round) survey(ctx context.Context) (survey, error) {
 		}
 		ahead := time.UnixMilli(reply.UnixMs).Sub(r.Process.Wall())
 		all.epochs[id], slowest, fastest = epoch{reply.Start, reply.Dropped}, min(slowest, ahead), max(fastest, ahead)
+		all.unanswered = max(all.unanswered, time.Duration(reply.UnansweredMs)*time.Millisecond)
 		alike = alike && slices.Equal(reply.InReach, nodes)
 		for _, group := range reply.Leads {
 			ledBy[int(group)] = id

@@ -118,8 +118,11 @@ func (w *Worker) countOwed() (count int) {
 	return count
 }
 
-// ready returns the passes of the shards that this node leads, unless it is busy with live reports.
+// ready returns the passes of the shards that this node leads, unless it is busy with live reports or some shard is shut.
 func (w *Worker) ready(ctx context.Context) (all []*owed) {
+	if w.Router.AnyShut() {
+		return nil
+	}
 	sweep := w.Process.Now() >= w.sweepAt
 	for _, s := range w.Replicas.Live() {
 		if s.SecondPass.Owed() == 0 || !w.hasTime() {

@@ -10,8 +10,9 @@ import (
 	"fernmoor.example/reweave/internal/core/timing"
 )
 
-// aftermath gives live copies a second pass while the end of an outage spoils their first search. That happens in three ways:
+// aftermath gives live copies a second pass while an outage, or its end, spoils their first search. That happens in four ways:
 //
+//   - The search is hampered: their meter's shard or their gatherer does not answer.
 //   - The reading before theirs is still in a station's spool, so they are predicted from one that is hours old.
 //   - The models have yet to learn of a leap.
 //   - A backlog has the search cut short.
@@ -53,7 +54,8 @@ func (a *aftermath) noteReading(lead int32, clock time.Duration) {
 // tick must come before any copies are given up.
 func (a *aftermath) tick(t *term, clock time.Duration, pace Pace) {
 	leaping := t.drift.leaping > 0 && t.drift.alike
-	if lastsUnder(learningTakes, leaping, &a.leapingSince, clock) || clock < a.drainsUntil || t.drift.lagging > 0 && pace.Choosy {
+	hampered := t.Hampered != nil && t.Hampered()
+	if lastsUnder(learningTakes, leaping, &a.leapingSince, clock) || hampered || clock < a.drainsUntil || t.drift.lagging > 0 && pace.Choosy {
 		a.spoiltUntil = clock + timing.HoldAtMost
 	}
 	noted := t.shard.Passes.GathersAll()

@@ -96,6 +96,8 @@ type Settings struct {
 	IgnoreDrift bool
 	// Pace, if it is set, returns what the search asks for now.
 	Pace func() Pace
+	// Hampered, if it is set, reports whether the search may lack answers from other shards or nodes.
+	Hampered func() bool
 	// LatestEpoch, if it is set, returns the latest that the node has seen any shard in.
 	LatestEpoch func() record.Epoch
 	// UnixMs returns the time of day. Without it, the shard's clock is taken for that.
