@@ -102,7 +102,7 @@ var bugs = []bug{
 	{"a blocked replica's status never expires", "TestReplicaBlocksInItsFeed", []edit{{"replica/group.go", "if expired &&", "if false && expired &&"}}},
 	{"a full follower never learns what is confirmed", "TestStalledConsumerFillsOneDisk", []edit{{"server/hosted/upkeep.go", "s.learnConfirmed(ctx)", "_ = s"}}},
 	{"a second pass reads no parent's verdicts", "TestKeysFindOldReportsInAShardThatHasBeenSplit", []edit{{"server/secondpass/round.go", "page.Last && split &&", "false && split &&"}}},
-	{"a second pass ends though a node died in its search", "TestASecondPassOutlastsANodeThatDiesInItsSearch -seeds 6000", []edit{{"server/secondpass/offer.go", "after.epochs), err", "after.epochs) || true, err"}}},
+	{"a second pass ends though a node died in its search", "TestASecondPassOutlastsANodeThatDiesInItsSearch -seeds 6000", []edit{{"server/secondpass/offer.go", "!maps.Equal(before.epochs, after.epochs)", "!maps.Equal(before.epochs, after.epochs) && false"}}},
 	{"a second pass undoes an erasure", "TestASecondPassUndoesNoErasure", []edit{{"server/hosted/secondpass.go", "OfVerdict(f.Position, f.Verdict)", "Now()"}}},
 	{"a new leader forgets the frames that wait for keys", "TestLeaderDiesAsLateKeysArrive -seeds 2500", []edit{{"core/shard/retry/queue.go", "taken: first, ownFrom: end, retried: first", "taken: end, ownFrom: end, retried: end"}}},
 	{"no detour", "TestNoStationMovesForOneCutLink", []edit{{"server/routing/detour.go", "Store(chosen)", "Store(chosen * 0)"}}},
