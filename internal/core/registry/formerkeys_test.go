@@ -312,3 +312,25 @@ func TestAFrameWhoseTimeIsAGuessGoesByItsCounterOrWaits(t *testing.T) {
 		d.expectWaiting("once the counter is given", withAppKey(2), nil, first, old, lastOld, firstNew, later, last)
 	})
 }
+
+func TestAnAnswerPassesOverAnAppSKeyThatWasAMistake(t *testing.T) {
+	for _, byCounter := range []bool{false, true} {
+		withEachFrame(t, func(d *depot, withAppKey func(byte) *api.Meter) {
+			d.enabled(withAppKey(1))
+			old, sendOld := d.hearLater(withAppKey(1))
+			since := sinceTime(d.now)
+			if byCounter {
+				since = sinceCounter(d.next)
+			}
+			changed, sendChanged := d.hearLater(withAppKey(3))
+			d.confirmed(withAppKey(2), nil)
+			d.confirmed(withAppKey(3), sinceCounter(0))
+			sendOld()
+			sendChanged()
+			d.told(withAppKey(3), sinceCounter(0))
+			d.expectWaiting("once the second key is called wrong", withAppKey(3), slices.Concat(old, changed))
+			d.told(withAppKey(3), since)
+			d.expectWaiting("once the first has its end", withAppKey(3), nil, old, changed)
+		})
+	}
+}

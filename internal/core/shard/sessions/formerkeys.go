@@ -185,11 +185,10 @@ func (u Succession) Doubt(r table.Row, old frame.Key, untilMs int64) (waits bool
 }
 
 // Decide takes an operator's word on a session's last change of key, and reports whether that is news. It leaves alone what an earlier word has decided.
-// A counter under those that are known to precede that change is for an earlier one.
 func (u Succession) Decide(r table.Row, change *api.KeyChange, nowMs int64) (decided bool) {
 	all := u.s.formerKeys[r]
 	last := len(all) - 1
-	for last >= 0 && (all[last].UntilMs == BackedUp || change.GetFcnt() > 0 && change.GetFcnt() < all[last].Below) {
+	for last >= 0 && all[last].isPassedOverBy(change) {
 		last--
 	}
 	if last < 0 {
@@ -210,6 +209,15 @@ func (u Succession) Decide(r table.Row, change *api.KeyChange, nowMs int64) (dec
 		}
 	}
 	return *f != was
+}
+
+// isPassedOverBy reports whether a word is for an earlier key: it has a counter under those that are known
+// to have this one, or it says that some key was used, and this one was a mistake. No repeat reaches any further.
+func (f *FormerKey) isPassedOverBy(change *api.KeyChange) bool {
+	if f.UntilMs == undated && f.Below == 0 {
+		return change.GetFcnt() > 0 || change.GetUnixMs() > 0
+	}
+	return f.UntilMs == BackedUp || change.GetFcnt() > 0 && change.GetFcnt() < f.Below
 }
 
 // Learn takes a reading, whose time may show the key of the counters on one side of its own. It reports whether that is news.
