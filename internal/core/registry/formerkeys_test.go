@@ -334,3 +334,19 @@ func TestAnAnswerPassesOverAnAppSKeyThatWasAMistake(t *testing.T) {
 		})
 	}
 }
+
+func TestANewLeaderNamesTheMetersWhoseFramesWaitForAnAnswer(t *testing.T) {
+	withEachFrame(t, func(d *depot, withAppKey func(byte) *api.Meter) {
+		d.enabled(withAppKey(1))
+		old, sendOld := d.hearLater(withAppKey(1))
+		d.confirmed(withAppKey(2), nil)
+		sendOld()
+		later := d.send(withAppKey(2))
+		for number, state := range d.states {
+			next := d.elect(state)
+			next.KeepSettings, d.leaders[number] = d.leaders[number].KeepSettings, next
+		}
+		d.settle()
+		d.expectWaiting("after an election", withAppKey(2), old, later)
+	})
+}

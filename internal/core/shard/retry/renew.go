@@ -34,6 +34,7 @@ type renewals struct {
 	lapAt time.Duration // when the next lap may begin
 	// left is what may have been left since this lap began, and sought what may have been before.
 	left, sought lingering
+	begun        bool
 }
 
 // lingering says which kinds of frame may wait. Their sessions can be many, so a lap passes over those unless there is cause.
@@ -47,6 +48,10 @@ func (n *renewals) seeks(s Shard, r table.Row) bool {
 
 func (n *renewals) seek(s *savings) {
 	const rowsPerCall, lapEvery = 1 << 14, 6 * time.Hour
+	if !n.begun {
+		n.begun = true
+		s.seekUndecided()
+	}
 	n.left.firstFrames = n.left.firstFrames || s.leader.Budget().FirstFramesMayWait()
 	// The oldest frame is past renewAfter if it would expire in the rest of its time.
 	if s.now < n.lapAt || !s.mayRenew() || !s.shard.Kept.ExpiresBy(s.clock()+kept.AtMost-renewAfter) {
@@ -64,6 +69,20 @@ func (n *renewals) seek(s *savings) {
 	if int(n.next) >= all.Rows() {
 		n.next, n.lapAt, n.sought = 0, s.now+lapEvery, lingering{}
 		s.seekUnsearched()
+	}
+}
+
+// seekUndecided has a new leader try the frames that may wait for a word on their AppSKey, so that
+// the status names their meters. Nothing else would before the next renewal, since their later frames are delivered.
+func (s *jobs) seekUndecided() {
+	all := s.shard.Sessions
+	if s.shard.Kept.Counts().Waiting == 0 {
+		return
+	}
+	for _, r := range slices.Sorted(maps.Keys(all.FormerKeys())) {
+		if _, undecided := all.UndecidedKey(r); undecided {
+			s.markDue(all.At(r).Addr(), 0)
+		}
 	}
 }
 
