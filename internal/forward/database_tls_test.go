@@ -86,6 +86,9 @@ func TestADatabasesCertificateIsJudgedAsLibpqDoes(t *testing.T) {
 	} {
 		expect(settings, refusal)
 	}
+	expect("sslrootcert='' sslmode=verify-ca", "no root certificate")
+	expect("sslrootcert='' sslmode=verify-full", "no root certificate")
+	expect("sslrootcert='' sslmode=require", "")
 	expect("port="+twoNames, "x509")
 	expect("host=127.0.0.1 port="+serve("address.crt"), "")
 	expect("host=127.0.0.1 port="+serve("mapped.crt"), "x509")
@@ -102,6 +105,17 @@ func TestADatabasesCertificateIsJudgedAsLibpqDoes(t *testing.T) {
 	expect("", revoked)
 	t.Setenv("PGSSLCRL", "clean.crl")
 	expect("", "")
+}
+
+func TestTheOlderVariableRequiresTLSUnlessAModeIsGiven(t *testing.T) {
+	db := startPostgres(t)
+	t.Setenv("PGSSLMODE", "")
+	t.Setenv("PGREQUIRESSL", "1")
+	for mode, connects := range map[string]bool{"": false, "?sslmode=prefer": true} {
+		if err := must(postgres.New(db.url+mode, "readings")).Reach(t.Context()); (err == nil) != connects {
+			t.Errorf("with %q, a server that has no TLS gives %v", mode, err)
+		}
+	}
 }
 
 // Only a new process reads the system's authorities anew.

@@ -11,3 +11,9 @@
 `verify-full` also falls back to the system's list, but does check the name. `PGREQUIRESSL=1` is ignored, so the forwarder connects in the clear where `psql` refuses. Those two were seen once.
 
 **Script.** `experiments/finds/testdata/clients4/verify-ca-trusts-any-public-certificate`.
+
+**Fix.** With no root certificate, the handshake fails in both modes, as it does in libpq, and the error names `sslrootcert`. Each new connection looks for the file again, so readings only wait. `PGREQUIRESSL=1` stands for `sslmode=require` if nothing else gives a mode.
+
+**Cost.** A forwarder with `verify-full` that relied on the system's list now needs `sslrootcert=system`. Keeping that fallback was considered, but it lets a public authority stand in for an operator's own in silence.
+
+**Tests.** `TestADatabasesCertificateIsJudgedAsLibpqDoes`, `TestTheOlderVariableRequiresTLSUnlessAModeIsGiven`, and the script.

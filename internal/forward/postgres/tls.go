@@ -6,7 +6,9 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/asn1"
+	"errors"
 	"net"
+	"os"
 	"slices"
 	"strings"
 
@@ -15,6 +17,12 @@ import (
 
 // parseConfig gives sslmode the meaning that it has for libpq. pgx alone knows no revocations, and no name but a subjectAltName.
 func parseConfig(url string) (*pgx.ConnConfig, error) {
+	// libpq ranks this older variable just below PGSSLMODE, and pgx takes a setting of that rank only from the environment.
+	if os.Getenv("PGSSLMODE") == "" && strings.HasPrefix(os.Getenv("PGREQUIRESSL"), "1") {
+		if err := os.Setenv("PGSSLMODE", "require"); err != nil {
+			return nil, err
+		}
+	}
 	config, err := pgx.ParseConfig(url)
 	if err != nil {
 		return nil, err
@@ -27,6 +35,9 @@ func parseConfig(url string) (*pgx.ConnConfig, error) {
 	return config, nil
 }
 
+var errNoRoot = errors.New("there is no root certificate to check the database's against: " +
+	"give sslrootcert=FILE, put it in ~/.postgresql/root.crt, or give sslrootcert=system for a public authority")
+
 // verifyAsLibpq replaces the check of the server's certificate, in the modes that have one.
 func verifyAsLibpq(config *tls.Config, lists revocations) {
 	if config == nil || config.InsecureSkipVerify && config.VerifyPeerCertificate == nil {
@@ -35,6 +46,9 @@ func verifyAsLibpq(config *tls.Config, lists revocations) {
 	checksName := !config.InsecureSkipVerify
 	config.InsecureSkipVerify, config.VerifyPeerCertificate = true, nil
 	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if config.RootCAs == nil { // which Go would take for every public authority
+			return errNoRoot
+		}
 		options := x509.VerifyOptions{Roots: config.RootCAs, Intermediates: x509.NewCertPool()}
 		for _, cert := range state.PeerCertificates[1:] {
 			options.Intermediates.AddCert(cert)
@@ -44,7 +58,7 @@ func verifyAsLibpq(config *tls.Config, lists revocations) {
 			err = checkName(chains[0], config.ServerName)
 		}
 		system, _ := x509.SystemCertPool() // nil if there is none
-		if config.RootCAs != nil && config.RootCAs.Equal(system) {
+		if config.RootCAs.Equal(system) {
 			return cmp.Or(err, lists.check(chains, false)) // libpq reads no list then, and no public authority's is likely to be at hand
 		}
 		for i, chain := range chains {
