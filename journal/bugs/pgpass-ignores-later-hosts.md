@@ -10,3 +10,9 @@
 a line that names the role's own database when the URL names none, a password in the file that ends in a blank, and a password that SASLprep changes, such as `m²ﬁ`.
 
 **Script.** `experiments/finds/testdata/clients4/pgpass-ignores-later-hosts`.
+
+**Fix.** `connect` in `internal/forward/postgres/passwords.go` has pgx look each host up alone, and tries the hosts in their order, in runs that share a password. A host with no line still gets the first one's, since setups of 0.6 may rely on that. The lookup names the role's database if the URL has none.
+
+**What remains.** The trailing blank and SASLprep lie within pgx's libraries, and were not looked into. Either shows at the first login, as a wrong password.
+
+**Tests.** `TestEachHostGetsItsOwnLineOfThePasswordFile`, and the script.

@@ -143,7 +143,7 @@ func (t *Table) Reach(ctx context.Context) error {
 	if config.ValidateConnect == nil {          // each of them runs a statement
 		config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
 	}
-	conn, err := pgx.ConnectConfig(ctx, config)
+	conn, err := connect(ctx, config)
 	if err == nil {
 		conn.Close(ctx)
 	}
@@ -152,7 +152,7 @@ func (t *Table) Reach(ctx context.Context) error {
 
 // Open implements forward.Store.
 func (t *Table) Open(ctx context.Context, from forward.Source, initial forward.Initial) (forward.StoreConn, client.Cursors, error) {
-	conn, err := pgx.ConnectConfig(ctx, t.toPrimary())
+	conn, err := connect(ctx, t.toPrimary())
 	if err != nil {
 		return nil, nil, err
 	}

@@ -1,0 +1,68 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// connect gives each host its own line of the password file, as libpq does. pgx alone gives all of them the first one's.
+func connect(ctx context.Context, config *pgx.ConnConfig) (_ *pgx.Conn, failures error) {
+	for _, part := range byPassword(config) {
+		conn, err := pgx.ConnectConfig(ctx, part)
+		if err == nil {
+			return conn, nil
+		}
+		if failures = errors.Join(failures, err); ctx.Err() != nil {
+			break
+		}
+	}
+	return nil, failures
+}
+
+// byPassword cuts the list of hosts wherever the password changes. A host with no line gets the first one's.
+func byPassword(config *pgx.ConnConfig) (parts []*pgx.ConnConfig) {
+	first := &pgconn.FallbackConfig{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}
+	for _, host := range append([]*pgconn.FallbackConfig{first}, config.Fallbacks...) {
+		password := cmp.Or(passwordAt(config, host), config.Password)
+		if n := len(parts); n > 0 && parts[n-1].Password == password {
+			parts[n-1].Fallbacks = append(parts[n-1].Fallbacks, host)
+			continue
+		}
+		part := config.Copy()
+		part.Host, part.Port, part.TLSConfig, part.Password, part.Fallbacks = host.Host, host.Port, host.TLSConfig, password, nil
+		parts = append(parts, part)
+	}
+	return parts
+}
+
+// passwordAt has pgx parse the settings as if they named one host, since it does not tell which file it reads, or whether PGPASSWORD goes first.
+func passwordAt(config *pgx.ConnConfig, host *pgconn.FallbackConfig) string {
+	text := withSetting(config.ConnString(), "host", host.Host)
+	text = withSetting(text, "port", strconv.Itoa(int(host.Port)))
+	text = withSetting(text, "dbname", cmp.Or(config.Database, config.User))
+	alone, err := pgconn.ParseConfig(text)
+	if err != nil {
+		return ""
+	}
+	return alone.Password
+}
+
+// withSetting overrides a setting in a connection string of either form.
+func withSetting(text, key, value string) string {
+	if !strings.HasPrefix(text, "postgres://") && !strings.HasPrefix(text, "postgresql://") {
+		return fmt.Sprintf("%s %s='%s'", text, key, strings.NewReplacer(`\`, `\\`, `'`, `\'`).Replace(value))
+	}
+	joint := "?"
+	if text = strings.TrimRight(text, "?&"); strings.Contains(text, "?") {
+		joint = "&"
+	}
+	return text + joint + key + "=" + strings.ReplaceAll(url.QueryEscape(value), "+", "%20")
+}
