@@ -170,7 +170,7 @@ func callNoting[Response any](ctx context.Context, c *Client, method string, req
 			}
 			failures[server] = err
 		}
-		if time.Now().After(giveUp) || allRejectTLS(failures) {
+		if time.Now().After(giveUp) || allRejectTLS(failures) && !c.knowsCluster() {
 			return nil, fmt.Errorf("no node could serve the call:\n%w", summary(failures))
 		}
 		sleep(ctx, backoff(round, 500*time.Millisecond))
@@ -193,6 +193,14 @@ func allRejectTLS(failures map[string]error) bool {
 		}
 	}
 	return true
+}
+
+// knowsCluster reports whether some node has served this client. Its credential is then the cluster's,
+// and a handshake that fails now, as when either side's has expired, may succeed after a renewal.
+func (c *Client) knowsCluster() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.topology != nil
 }
 
 // refusal is a gRPC status that prints as its message alone.

@@ -313,6 +313,24 @@ func TestAnotherClustersCredentialFailsAtOnce(t *testing.T) {
 	}
 }
 
+func TestAClientThatHasBeenServedOutwaitsItsCredentialsExpiry(t *testing.T) {
+	f, _ := newFakeFeed(t, nil)
+	ctx, cancel := context.WithCancel(deadline(t))
+	defer cancel()
+	var tries atomic.Int32
+	expired := must(authority.Issue(pki.Identity{Role: pki.Consumer, Name: "c"}, topology.Addresses(f.topology), -time.Minute))
+	c := newWithin(t.Context(), expired, Options{Patience: time.Hour, OnRetry: func(error) {
+		if int(tries.Add(1)) > 8*len(f.nodes) {
+			cancel()
+		}
+	}})
+	defer c.Close()
+	c.learn(f.topology)
+	if _, err := c.Topology(ctx); !errors.Is(err, context.Canceled) {
+		t.Errorf("after %d tries: %v", tries.Load(), err)
+	}
+}
+
 func FuzzShare(f *testing.F) {
 	for _, seed := range []string{"1/1", "2/3", "0/3", "4/3", "1/2x"} {
 		f.Add(seed)

@@ -10,3 +10,7 @@
 The nodes' own expired credentials did the same in one run, once the forwarders' connections to them had been cut.
 
 **Script.** `experiments/finds/testdata/clients4/expiry-ends-a-forwarder`. It signs the credential again with a near end, since `credential issue` gives at least a day.
+
+**Fix.** A call gives up at once only if no node has ever given this client a topology. Otherwise the credential is this cluster's, and the call waits for its `Patience`. That covers the nodes' expiry too, and does not depend on the wording of a TLS alert.
+
+**Tests.** `TestAClientThatHasBeenServedOutwaitsItsCredentialsExpiry`, and the script.
