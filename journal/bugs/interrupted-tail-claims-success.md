@@ -9,3 +9,9 @@
 **Cause.** `Run` in `internal/ops/tail/tail.go` takes the end of its context for no error, even without `Follow`. By reading, a past `--until` does the same.
 
 **Script.** `experiments/finds/testdata/clients4/interrupted-tail-claims-success`.
+
+**Fix.** A run that has an end of its own (`--no-follow`, a past `--until`, or `--replay`) exits with 1 if a signal comes first, also while it waits for the cursors file. It still saves its place.
+
+**Elsewhere.** Each place in `cmd` and `internal/ops` that looks at the end of its context was listed, and those of commands with an end of their own were read: `sync --once`, `pilot`, a forwarder's `--replay`, `meters erase`, and the waits for splits and moves. All of them fail when they are interrupted.
+
+**Tests.** `TestASecondRunWaitsForTheCursorsFile`, `TestTailStopsAtItsLastLineThoughItsPipesReaderHasPaused`, and the script. The second had demanded success of such a run, and now demands the failure.

@@ -3,9 +3,11 @@ package commands_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -32,7 +34,9 @@ func TestTailStopsAtItsLastLineThoughItsPipesReaderHasPaused(t *testing.T) {
 	})
 	stop()
 	await.Until(s, "tail to end", func() bool { return len(ended) > 0 })
-	s.check(<-ended)
+	if err := <-ended; !strings.Contains(fmt.Sprint(err), "interrupted") {
+		t.Errorf("a run that has printed only a part ended with %v", err)
+	}
 	s.check(writer.Close())
 
 	printed := bytes.NewBuffer(must(io.ReadAll(reader)))

@@ -83,13 +83,19 @@ func TestATornLineDoesNotSpoilTheNext(t *testing.T) {
 func TestASecondRunWaitsForTheCursorsFile(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	o := Options{CursorsFile: filepath.Join(t.TempDir(), "place"), OnWait: cancel}
+	o := Options{CursorsFile: filepath.Join(t.TempDir(), "place"), Follow: true, OnWait: cancel}
 	defer lockCursors(ctx, o)()
 	if ctx.Err() != nil {
 		t.Fatal("the first run waited")
 	}
 	if err := Run(ctx, nil, io.Discard, o); err != nil || ctx.Err() == nil {
 		t.Errorf("the second did not wait: %v", err)
+	}
+	for _, bounded := range []Options{{}, {Follow: true, Replay: true}} {
+		bounded.CursorsFile, bounded.OnWait = o.CursorsFile, cancel
+		if Run(ctx, nil, io.Discard, bounded) == nil {
+			t.Errorf("a run that has printed nothing claims success: %+v", bounded)
+		}
 	}
 }
 

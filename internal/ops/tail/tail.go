@@ -74,7 +74,15 @@ type bookmark struct {
 
 var errAtEnd = errors.New("every shard is at its end")
 
-// Run prints until ctx ends, which is no error.
+// interruption is what the end of ctx means: nothing for a run that has no other end.
+func (o Options) interruption() error {
+	if o.Follow && !o.Replay {
+		return nil
+	}
+	return errors.New("interrupted, so the output may be incomplete")
+}
+
+// Run prints until the end that its options give, or until ctx ends.
 func Run(ctx context.Context, cluster *client.Client, out io.Writer, o Options) (err error) {
 	if o.CursorsFile != "" {
 		if o.CursorsFile, err = vfs.FollowLink(o.CursorsFile); err != nil {
@@ -82,7 +90,7 @@ func Run(ctx context.Context, cluster *client.Client, out io.Writer, o Options) 
 		}
 		defer lockCursors(ctx, o)()
 		if ctx.Err() != nil {
-			return nil //nolint:nilerr // the end of ctx is no error
+			return o.interruption()
 		}
 	}
 	output, err := NewOutput(interruptible(ctx, out))
@@ -168,8 +176,10 @@ func Run(ctx context.Context, cluster *client.Client, out io.Writer, o Options) 
 	saver.Wait()
 	switch cause := context.Cause(reading); {
 	case errors.Is(err, client.ErrUnfinished):
-	case errors.Is(cause, errAtEnd) || ctx.Err() != nil:
+	case errors.Is(cause, errAtEnd):
 		err = nil
+	case ctx.Err() != nil:
+		err = o.interruption()
 	default:
 		err = cause
 	}
