@@ -11,6 +11,8 @@ import (
 	"text/tabwriter"
 
 	"github.com/dustin/go-humanize/english"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
@@ -150,11 +152,16 @@ func (c *consumersRemoveCmd) Run(ctx context.Context) error {
 				return fmt.Errorf("%s has %s unconfirmed or in doubt, which may be deleted once it is removed: to go ahead, add --yes", c.Name, readings(owed))
 			}
 		}
-		_, err := cluster.Unregister(ctx, c.Name)
-		if err == nil {
-			fmt.Printf("%s is removed.\n", c.Name)
+		// Unregister is safe to repeat, so it takes any name. It goes ahead in any case, since a shard that gives no answer now may have this one.
+		_, asked := cluster.GetConsumerPartly(ctx, c.Name)
+		if _, err := cluster.Unregister(ctx, c.Name); err != nil {
+			return err
 		}
-		return err
+		if status.Code(asked) == codes.NotFound {
+			return fmt.Errorf("there is no consumer %s, so nothing was removed: 'reweave consumers list' has the names", c.Name)
+		}
+		fmt.Printf("%s is removed.\n", c.Name)
+		return nil
 	})
 }
 

@@ -50,6 +50,7 @@ func TestTailKeepsItsPlace(t *testing.T) {
 	s.run("consumers remove keeper --yes")
 	s.run("consumers remove sub")
 	s.refused("consumers list sub", "no consumer")
+	s.refused("consumers remove half --yes", "nothing was removed")
 }
 
 func TestFeedsFilterByStation(t *testing.T) {
