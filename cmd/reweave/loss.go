@@ -89,7 +89,7 @@ func (c *acceptLossCmd) accept(ctx context.Context, admin *client.Client, loss p
 	}
 	top, err := admin.Topology(ctx)
 	if topology.Recovering(top) == nil {
-		fmt.Println("Recent changes to meters may have been lost. Repeat the removals and erasures of meters that the admin log lists, and then run sync, or import your list of meters.")
+		fmt.Println("Recent changes to meters may have been lost. Repeat the removals and erasures of meters that the admin log lists, and then run sync, or import your list of meters. Repeat any recent `reweave meters set` too.")
 	}
 	if err != nil {
 		return err

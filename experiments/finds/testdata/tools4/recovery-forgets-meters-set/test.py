@@ -26,14 +26,16 @@ def test(rig):
     rig.up("prod2")
     rig.ok("credential", "admit", "--all")
     rig.ok("meters", "import", export())
-    advice += rig.ok("cluster", "recovered", "--yes")
+    told = "meters set" in advice
+    if told and not CONTROL:
+        change()
+    rig.ok("cluster", "recovered", "--yes")
     rig.table(pg, "readings")
     for m in meters:
         rig.send(m)
     until(lambda: len(pg.rows("readings")) == 60, 20)
     lost = rig.judge(pg.rows("readings"))[0]
-    told = "meters set" in advice or "settings" in advice
-    return lost and not told, "%d of 30 new readings did not come, the steps %s settings, and status has the problems %s" % (
+    return lost, "%d of 30 new readings did not come, the steps %s settings, and status has the problems %s" % (
         len(lost), "mention" if told else "do not mention", [p["kind"] for p in rig.status()["problems"]])
 
 
