@@ -50,7 +50,7 @@ const (
 // Streams are served by a node that holds the shard (see Topology), and end
 // with UNAVAILABLE on one that does not, or that is behind or cut off: go on at
 // another replica. An offset that is no longer kept gives OUT_OF_RANGE. The
-// other calls work on any node, and are safe to repeat.
+// other calls are safe to repeat, and all but FindCopies and FindReadable work on any node.
 //
 // A split seals a shard: its feeds end, and two children with new numbers take
 // over its meters. The shard's last batch names them. Read each from offset 0,
@@ -329,7 +329,7 @@ type Feed_AttendClient = grpc.BidiStreamingClient[Forwarder, Forwarders]
 // Streams are served by a node that holds the shard (see Topology), and end
 // with UNAVAILABLE on one that does not, or that is behind or cut off: go on at
 // another replica. An offset that is no longer kept gives OUT_OF_RANGE. The
-// other calls work on any node, and are safe to repeat.
+// other calls are safe to repeat, and all but FindCopies and FindReadable work on any node.
 //
 // A split seals a shard: its feeds end, and two children with new numbers take
 // over its meters. The shard's last batch names them. Read each from offset 0,

@@ -18,7 +18,7 @@ import (
 // processes can split a feed. The zero value is the whole.
 //
 // It divides the shards that the cluster began with, and a child goes with its
-// parent. So a meter stays with one process, which keeps its readings in order.
+// parent. So a meter that keeps its address stays with one process, which keeps its readings in order.
 type Share struct{ Index, Count int }
 
 // UnmarshalText reads the form "2/3", which counts from 1.

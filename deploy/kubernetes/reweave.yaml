@@ -85,4 +85,4 @@ spec:
       spec:
         accessModes: [ReadWriteOnce]
         resources:
-          requests: {storage: 800Gi}
+          requests: {storage: 800Gi} # about 23 hours of history: see docs/performance.md#sizing

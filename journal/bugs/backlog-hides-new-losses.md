@@ -11,3 +11,5 @@
 **What remains.** `backlog-cancels-earlier-losses`: losses that had ended by the time the backlog did still vanish from the trend. Those that go on show again at once, and `report` has them all.
 
 **Test.** `TestABacklogMakesUpForNoNewLoss`, and the script of this name.
+
+**A second look** changed nothing. The totals cannot tell the test's case from one in which the backlog brings the 500 new losses and leaves 500 old ones, and there the trend is right. Taking back the oldest first would raise a false alarm after each short outage, since a fleet always has old losses that stand. A fix needs a new replicated total of the losses that are taken back by their notes, and would still miss those beyond the notes.
