@@ -153,6 +153,7 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [applying-an-entry](applying-an-entry.md) | What each change to writing and applying an entry gained, and why prefetching gained nothing. |
 | [single-cache-misses](single-cache-misses.md) | Why small tables cost more than large ones, why a sudden load was refused, and the roofline of what is left. |
 | [a-flat-profile](a-flat-profile.md) | What was left to save once no stage stood out. |
+| [where-the-time-goes](where-the-time-goes.md) | Each phase of the main job against the hardware's limit, and what gives way past the cluster's. |
 | [winning-back-cpu](winning-back-cpu.md) | Winning back the CPU that history and packed feeds had cost. |
 | [scaling-out](scaling-out.md) | The first runs on 24 nodes. |
 | [ten-times-fernmoor](ten-times-fernmoor.md) | 270M meters on 12 nodes, with history. |

@@ -27,7 +27,7 @@ The same was done for a3dd6f19, which has the fixes of erasure, kept frames, bli
 
 The two runs near 45 µs were short of CPU. These runs show no cost.
 
-This job has no agent, forwarder or `sync`, so it says nothing of their fixes. It was not run with 27 million meters.
+This job has no agent, forwarder or `sync`, so it says nothing of their fixes. [With 27 million meters](../where-the-time-goes.md#against-release-06), f0254dc2 showed no cost either.
 
 ## The testers' scripts
 

@@ -1,0 +1,120 @@
+# Where the main job's time goes
+
+## The table
+
+This is the main job at full size: 27 million meters, 1,800 stations, and 30,000 packets a second in a storm, with a node killed. It ran on f0254dc2.
+No cluster of separate machines was to be had, so the "machines" are three nodes with 4 cores each of one 32-core virtual machine, which ran nothing else. They share its disk, and talk over loopback.
+
+    go run ./experiments/timetable                          # the hardware
+    go run ./experiments/timetable benchmarks/run.sh main   # the job
+
+The figures are those of the middle one of three runs, with seed 93502. With three nodes, "90%" is also "the last", so the finishes are of the replicas: 36, or the 24 that outlive the kill.
+
+| | import | earlier readings | settling | the storm |
+|---|---|---|---|---|
+| The work | 27M meters | 54M clean reports | The sender index, and the import's second pass | 2.67M reports |
+| It took, s | 61.1 | 130.1 | 58.1 | 37.9 |
+| The same in the other two runs | 60.1, 68.4 | 131.2, 155.7 | 115.1, 52.0 | 37.4, 37.7 |
+| [The limit](#the-limits), s | 2.5 | 7.7 | 0.4 | 37 |
+| Times the limit | 24 | 17 | 145 | 1.02, but 52 in CPU |
+| Half, 90% and all had finished, s | 60.9, 60.9, 60.9 | 129.8, 129.8, 130.0 | The nodes: 50.7, 50.7, 55.5 | 35.6, 36.6, 37.3 |
+| The long tail, s | Under 0.25 | 0.2 | 4.8 after the second node | 0.7 |
+| Computing, % of the living nodes' cores | 51 | 69 | 16 | 24 |
+| Allocating, collecting and page faults, % | 12 | 7 | 2 | 2 |
+| Sending and receiving, with TLS, % | 3 | 2 | 1 | 5 |
+| In the file system, % | 1 | 2 | 0 | 1 |
+| In Go's scheduler, % | 1 | 1 | 0 | 1 |
+| Idle while the disk works for them, % | 5 | 7 | 0 | 1 |
+| Idle otherwise, % | 26 | 11 | 81 | 67 |
+| What they then wait for | Probably the loader's next call | Probably the senders' next batch | The index's own rests | The next pulse, and traffic |
+| The busiest packages, % | `table` 15, `sessions` 7, `registry` 7 | `history` 16, `frame` 7, `table` 7 | `history` 10 | `infer` 3, and 2 each for `table`, `history` and `frame` |
+| Written to disk, and sent, GB | 26.3, 11.8 | 63.5, 17.0 | 0.1, 0 | 2.3, 1.7 |
+| The disk was busy, % of the time | 49 | 62 | 0 | 12 |
+| Why the last were last | None was: each call has meters of all shards | None was, for the same reason | Node 1 indexed for longer, which was not traced. It was last in four of six runs | A copy that cannot be repaired must wait 4 s for others |
+
+| one report in the storm, ms | typical | slowest 1% | the limit |
+|---|---|---|---|
+| Its receipt | 79 | 163 | 0.33 |
+| Its reading's delivery | 70 | 194 | 0.35 |
+| Its verdict | | 211, and 5,232 at most | |
+
+The longest wait for a receipt was 512 ms, at the kill. The rest of a wait is mostly the [pulse](a-pulse-that-follows-the-load.md) of 72 ms, which buys CPU with time.
+
+## How it was measured
+
+`perf` samples each of the nodes' 12 cores 29 times a second, with the kernel's stacks. The kernel's counters give the idle time in which a task of that core awaited the disk.
+The other idle time is measured, but its cause is read from the code and from the player, which used 0.2, 2.0, 0.1 and 1.6 of its 20 cores. The shares are of whole phases, since the tails are so short.
+A replica has finished when `status` last shows a new session or verdict in it. That is asked four times a second, which is also the precision. Its cost, and that of `perf`, are in the figures.
+
+## The limits
+
+These are the medians of six measurements of that machine:
+
+| | |
+|---|---|
+| A synced write of 4 KB | 0.27 ms |
+| Large synced writes | 1.57 GB/s |
+| A round trip over loopback | 19 µs |
+| A byte over loopback, sealed and opened | 1.13 ns |
+| A new AES key and four blocks, with Go's library | 0.45 µs |
+| A change to a random row of 2 GB, with misses that overlap | 55 ns |
+
+A phase's limit is the longer of its disk's time, and its CPU's spread over 12 cores. The counts are what any design with three replicas needs, roughly, so they are low.
+
+- **A meter** has 48 bytes. They cross three links, and each replica seals them and changes three rows: the session, and two indexes. That is 0.70 µs, or 1.6 s in all. Three copies on the disk take 2.5 s.
+- **A clean report** has about 77 bytes, and crosses 3.7 links. It is checked and decrypted once, and each replica changes three rows. That is 1.7 µs, or 7.7 s in all. Three copies of the [73 bytes that are stored](../docs/performance.md#disk) take 7.5 s.
+- **The index** needs one row for each meter on each node.
+- **The storm** is paced: 30 s of traffic, up to 3 s of lag, and 4 s in which a damaged copy must wait. Its CPU would be 0.8 µs a report, since three reports share one reading. It took 41.9. No limit was counted for the search of repairs, so that gap is overstated.
+- **A receipt** needs three round trips and one sync, and a delivery one more trip.
+
+## Against release 0.6
+
+The two ran in turn, with the seeds 93500 to 93502. Every audit was clean, and nothing was refused.
+
+| | db888d70 | f0254dc2 |
+|---|---|---|
+| Recovered, % | 99.11, 99.08, 99.10 | 99.11, 99.09, 99.10 |
+| CPU for each report, µs | 51.7, 55.0, 42.1 | 50.2, 39.4, 41.9 |
+| Delivery at p99, ms | 198, 205, 188 | 192, 185, 194 |
+| The longest wait at the kill, ms | 467, 594, 394 | 470, 357, 512 |
+| A node's most memory, GB | 5.85, 5.87, 5.86 | 5.87, 5.86, 5.87 |
+| The import, s | 65, 70, 57 | 60, 68, 61 |
+| The earlier readings, s | 137, 167, 120 | 131, 156, 130 |
+
+The host withheld CPU from 0.6's second run. The other pairs show no difference.
+
+## Past the limit
+
+The storm was then made heavier, with 25% noise and a node killed after 10 s, so that 8 cores carry it. There were 6 million meters. Each rate had one run of 285ce3ba and one of 0.6, with the seeds 94600 to 94602. The table gives them in that order. Every audit was clean.
+
+    METERS=6000000 PAYLOADS=water RATES=135000 go run ./experiments/timetable benchmarks/run.sh surge
+
+| reports offered each second | 355,000 | 533,000 | 710,000 |
+|---|---|---|---|
+| Taken each second after the kill, thousands | All; all | 376 to 436; 364 to 463 | 289 to 432; 126 to 332* |
+| Refused at least once, % | 0; 0 | 3.7; 4.9 | 6.9; 26* |
+| Given up by the stations, % | 0; 0 | 0; 0 | 0.1; 23* |
+| A receipt, typical, s | 0.19; 0.21 | 0.95; 0.80 | 1.7; 1.8* |
+| A receipt, slowest 1%, s | 0.40; 0.46 | 28; 25 | 46; 61* |
+| Recovered within 10 s, % | 98.5; 98.5 | 86.6; 89.4 | 66.4; 48.2* |
+| Recovered in the end, % | 98.5; 98.5 | 97.6; 97.6 | 97.3; 81.6* |
+| The slowest verdict, s | 5.4; 5.2 | 5.5; 5.6 | 5.6; 6.1* |
+| CPU for each report, µs | 24.7; 25.7 | 24.1; 22.4 | 24.0; 33.0* |
+| Computing, memory and sending, % | 62, 5, 7; 62, 8, 7 | 78, 8, 7; 76, 8, 7 | 77, 8, 6; 76, 7, 7* |
+| Idle, % | 24; 21 | 5; 7 | 7; 7* |
+
+\* The host withheld 18% of the nodes' CPU in that run, and the player fell 6.6 s behind, so it says little of 0.6.
+
+Two nodes of 4 cores so stop at about 400,000 reports a second. They are then busy, and not waiting: the disk works a third of the time at most, and both survivors finish together.
+The promises hold there. What gives way is the wait of the reports that become backlog, since live ones go first. A minute after each overload, 12 second passes were still owed, with four fifths of the cores idle.
+
+More machines and more meters than this were not tried. [Twelve nodes with 270 million](runs/growth-on-twelve-machines.md) are the largest run so far.
+
+## What stands in the way
+
+Nothing was made faster here, since bugs that lose readings were still open. No phase has a tail worth mending. In order of what they would gain:
+
+1. **The nodes are busy, so each needs less to do.** A clean report costs 23 µs of busy cores in the earlier readings, against 1.7. No package has over a fifth of that. The largest is `history`, with 16 of 81 points, and it is also the largest in an overload. All three replicas apply every entry, and every node studies every reading for its own index.
+2. **The disk is next.** The earlier readings write 63 GB where 12 are stored, and the import 26 for 4. That alone takes 40 s and 17 s, so neither phase can come within twice its limit by saving CPU only. How those bytes divide among the log, the checkpoints and the feeds was not measured.
+3. **Settling mostly waits.** The index refills in small rounds with rests between them, whether or not live traffic needs the cores. In two of six runs the import's second pass then took another minute, on idle cores. Work that took what is idle would end this phase in about 10 s, at today's cost.
+4. **A request's wait is a choice.** It is over 200 times the limit because of the pulse, and `--pulse` trades that for CPU. The storm's 42 µs a report fall to 24 under a heavier load, so small batches cost the rest.
