@@ -30,7 +30,7 @@ The figures are those of the middle one of three runs, with seed 93502. With thr
 | The busiest packages, % | `table` 15, `sessions` 7, `registry` 7 | `history` 16, `frame` 7, `table` 7 | `history` 10 | `infer` 3, and 2 each for `table`, `history` and `frame` |
 | Written to disk, and sent, GB | 26.3, 11.8 | 63.5, 17.0 | 0.1, 0 | 2.3, 1.7 |
 | The disk was busy, % of the time | 49 | 62 | 0 | 12 |
-| Why the last were last | None was: each call has meters of all shards | None was, for the same reason | Node 1 indexed for longer, which was not traced. It was last in four of six runs | A copy that cannot be repaired must wait 4 s for others |
+| Why the last were last | None was: each call has meters of all shards | None was, for the same reason | Node 1 took longer over its index or its pass, which was not traced. It was last in four of six runs | A copy that cannot be repaired must wait 4 s for others |
 
 | one report in the storm, ms | typical | slowest 1% | the limit |
 |---|---|---|---|
