@@ -90,6 +90,7 @@ func TestARestoredClusterDecryptsNothingWithAKeyThatHasChangedSinceItsBackup(t *
 	s.killAll()
 	rekeyed := &fleet[29]
 	rekeyed.AppSKey[0]++
+	rekeyedAt := time.Now().UTC().Format(time.RFC3339Nano)
 	s.check(station.Offer(rekeyed.report(0), time.Time{}))
 
 	s.run("restore site.backup new --accept-repeats"+withPassphrase, "TAKE NO REPORTS", "under three hours", "reweave cluster recovered")
@@ -123,6 +124,11 @@ func TestARestoredClusterDecryptsNothingWithAKeyThatHasChangedSinceItsBackup(t *
 	s.awaitHealthy()
 	s.delivered(0)
 	s.run("cluster recovered --yes", "The cluster is open")
+	// The frame was heard before the import, so it may have either key until the operator says when that changed.
+	await.Until(s, "the frame's verdict", func() bool { return len(s.lines("tail --no-follow --audit")) > 0 })
+	s.run("tail --no-follow --audit", "key_in_doubt")
+	s.delivered(0)
+	s.run("meters import south.csv --old-key-until " + rekeyedAt)
 	if got := s.delivered(1)[0].Payload; got != hex.EncodeToString(rekeyed.payload(0)) {
 		t.Errorf("the reading is %s", got)
 	}
