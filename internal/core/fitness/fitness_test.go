@@ -339,3 +339,20 @@ func TestANodeServesBesideAShardThatHasNoLeaderAnywhere(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatReturnsLeavesStationsToOthersWhileItCatchesUp(t *testing.T) {
+	for name, open := range map[string]func(*rig){
+		"it has caught up":  func(r *rig) { r.Replicas[0].Ready = true },
+		"no other node can": func(r *rig) { r.Alive[2].Unfit, r.Alive[3].Unfit = true, true },
+		"that takes long":   func(r *rig) { r.after(timing.Lull / 2) },
+	} {
+		r := newRig()
+		r.Replicas = []Replica{{}}
+		if a := r.after(timing.Lull / 2); a.Door != Shut {
+			t.Errorf("its door is %v", a.Door)
+		}
+		if open(r); r.look().Door != Open {
+			t.Errorf("it takes no stations, though %s", name)
+		}
+	}
+}

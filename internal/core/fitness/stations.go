@@ -27,6 +27,7 @@ const wakingFor = 3 * timing.Watch
 
 // muster keeps stations from a node that has just started, while its shards are still finding leaders.
 // Their backlog would take the CPU from the last shards, whose verdicts are owed already.
+// If another node can take them, it also waits to have caught up, since its links are full until then.
 type muster struct {
 	over          bool
 	lasted, lull  time.Duration // since the start, and since it reached another shard
@@ -40,7 +41,7 @@ func (m *muster) judge(o *Observations, passed time.Duration) (goesOn bool) {
 	} else if m.mostReachable > 0 {
 		m.lull += passed
 	}
-	m.over = m.over || o.Unreachable == 0 || m.lull >= timing.Lull || m.lasted >= timing.Deadline
+	m.over = m.over || o.Unreachable == 0 && (o.replicasReady() || !AnyFit(o.Alive)) || m.lull >= timing.Lull || m.lasted >= timing.Deadline
 	return !m.over
 }
 
