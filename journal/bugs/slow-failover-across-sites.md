@@ -19,6 +19,25 @@ Three of 60 failovers took over 2 s, all by the first cause below. The others ha
 
 A replica among five also asks for no votes while its node has lost most voters. Once a deaf leader steps down sooner, the survivors do not yet know that its site is deaf, and would give way to it for 600 ms.
 
+## Before and after
+
+These are the median and the longest failover in ms, of 12 outages of each kind before and 24 after. The machine's load was 55 to 100 on 32 cores. No change was measured alone, but for the empty probes.
+
+| the site | before | after |
+|---|---|---|
+| loses power | 1,520 and 1,637 | 1,190 and 1,392 |
+| is cut off | 1,580 and 2,535 | 1,290 and 1,649 |
+| is mute | 1,630 and 1,854 | 1,370 and 1,682 |
+| is deaf | 1,630 and 1,851 | 1,310 and 1,634 |
+| is parted from one other | 980 and 1,426 | 940 and 1,252 |
+| returns, after any of those | 830 and 1,991 | 790 and 2,197 |
+
+With the empty probes, 14 returns of a parted site took at most 1,033 ms. The 2,197 ms failed the test, and the next longest return took 1,439.
+A station had moved to a node that had just restarted. That node's links were full of what it had missed, so it heard of the new leaders late, and its reports then met the second election.
+A returning node now leaves stations to the others until it has caught up, for up to 2 s. The 24 returns of a site without power that followed took at most 1,558 ms, and their failovers 1,636 ms, mostly beside the simulations on the same cores. That is too few to show that so rare a case is gone.
+
+With that change, seed 4 of `TestAColdSessionDeliversItsBacklogWhateverBecomesOfItsShard` leapt a week in the middle of two handovers, and its sessions never went cold. The test now lets the handovers end before its last leaps, and checks what it did.
+
 ## Why it is safe
 
 No rule for granting a vote, counting one or committing has changed. A leader may step down at any time, and a replica may campaign as late as it likes. A pre-vote that is answered later is one that the network delayed,
@@ -36,6 +55,6 @@ A member whose election is put off stays suspect meanwhile, as if it had started
 
 These fail without their changes: `TestAFailoverIsAsQuickSoonAfterAnOutageThatEndsByHalves`, `TestNoShardIsHandedOverDuringAFailover`, `TestAFollowerThatIsSlowToAnswerIsNotSentItsBacklogWithEveryHeartbeat`,
 `TestAllThatGathersInAFailoverGoesAtOnce`, `TestAmongFiveALostSiteIsSoonReplaced` and `TestAmongFiveTheLeaderServesBetweenTheElectionsForTwoReturns`.
-`TestAPeerIsToldAtTheNextPulseThatItIsLost` and `TestAStandbyIsNoLoadButHearsTheNews` cover the other two.
+`TestAPeerIsToldAtTheNextPulseThatItIsLost` and `TestAStandbyIsNoLoadButHearsTheNews` cover two more, and `TestANodeThatReturnsLeavesStationsToOthersWhileItCatchesUp` the last.
 
 `short-cut-slows-next-failover` stays, since a cut of under 2 s replaces no connection.

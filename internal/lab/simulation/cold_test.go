@@ -150,6 +150,7 @@ func TestAColdSessionDeliversItsBacklogWhateverBecomesOfItsShard(t *testing.T) {
 				return !slices.ContainsFunc(sleepers, func(s *sleeper) bool { return c.readingsOf(s.eui) < round+2 })
 			})
 		}
+		c.wait(2 * time.Second) // for the leaders to be shared out: a leap in the middle of a handover may not reach the shard's clock
 		c.goCold()
 		stored := func(m *machine, what func(*sleeper) []byte) bool {
 			return slices.ContainsFunc(sleepers, func(s *sleeper) bool { return bytes.Contains(coldFiles(m), what(s)) })
