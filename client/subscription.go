@@ -80,6 +80,7 @@ type Subscription struct {
 type holding struct {
 	holder    uint64
 	begun     bool   // its first batch has come
+	claimedAt uint64 // where that was. Doubt moves first past it
 	given     uint64 // the handler has had nothing from here on, or has given it back
 	released  bool   // the cluster counts nothing from given on as sent
 	handled   uint64 // all before it has been handled
@@ -292,6 +293,10 @@ func (s *Subscription) lapse(h *holding, to uint64) (resume uint64) {
 	h.lapsedTo = max(h.lapsedTo, to)
 	h.lapses++
 	nudge(h.news)
+	if h.first > h.claimedAt { // an accepted loss may have undone the Doubt. A claim would then confirm its readings, whereas a confirmation lists them again
+		h.confirmed = h.claimedAt
+		return h.claimedAt
+	}
 	if s.options.Sync != nil {
 		return h.confirmed // what follows may not be synced
 	}
@@ -325,7 +330,7 @@ func (s *Subscription) receive(ctx context.Context, l *leg, h *holding, began *a
 		e := readingsExtent(b)
 		s.mu.Lock()
 		if !h.begun {
-			h.begun, h.first, h.given, h.handled, h.confirmed = true, e.next, e.next, e.next, e.next
+			h.begun, h.claimedAt, h.first, h.given, h.handled, h.confirmed = true, e.next, e.next, e.next, e.next, e.next
 		} else {
 			b.InDoubt = nil // the handler has seen the old, and the new is ours to clear
 		}

@@ -3,7 +3,9 @@
 package forward_test
 
 import (
+	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/pki"
 )
@@ -113,5 +116,45 @@ func TestAHolderGoesOnThroughTheLossOfItsClaim(t *testing.T) {
 		if n := got[fcnt].Load(); n != meters {
 			t.Errorf("%d readings came with counter %d", n, fcnt)
 		}
+	}
+}
+
+// A resuming holder's word confirms all before its place, which must not take in what it had listed.
+func TestAListedReadingStaysInDoubtThroughTheLossOfItsListing(t *testing.T) {
+	t.Parallel()
+	const name, readings = consumerName + "/lister", 3
+	c := startClusterOf(t, localcluster.Config{Shards: 1})
+	c.register(readings)
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	subscription, batches, hear := c.admin.NewSubscription(name, client.SubscribeOptions{ManualConfirm: true}), make(chan *api.ReadingBatch, readings), c.hearer(1)
+	check(subscription.Register(ctx))
+	running.Go(func() {
+		_ = subscription.Run(ctx, func(b *api.ReadingBatch) error {
+			if len(b.Readings) > 0 {
+				batches <- b
+			}
+			return nil
+		})
+	})
+	next := func(meter uint32) *api.ReadingBatch {
+		hear(meter, time.Now())
+		await.Until(t, "a reading", func() bool { return len(batches) > 0 })
+		return <-batches
+	}
+	unsure, _ := next(0), next(1)
+	await.Until(t, "the survivor to have the second reading, and so to know that the first was sent", func() bool {
+		status, err := c.admin.GetStatus(ctx, &api.StatusRequest{})
+		return err == nil && slices.ContainsFunc(status.Nodes[0].Replicas, func(r *api.ReplicaStatus) bool { return r.Totals.GetReadingsClean() == 2 })
+	})
+	check(c.nodes[0].Stop(ctx))
+	check(subscription.Doubt(ctx, unsure))
+	c.goOnFromFirstNode()
+	subscription.Confirm(next(2))
+	await.Until(t, "the confirmation", func() bool { return c.unconfirmed("lister") == 0 })
+	if doubts := c.inDoubt("lister"); len(doubts) != 1 || doubts[0].Offset != 0 {
+		t.Errorf("in doubt are %v", doubts)
 	}
 }
