@@ -106,6 +106,8 @@ type cluster struct {
 	acked atomic.Int64 // of the load
 	// otherCopies of each reading in the load come from other stations, and are not waited for.
 	otherCopies int
+	// holdsBack, if set, says whether the load must wait before it offers the reading with a number.
+	holdsBack func(number int) bool
 }
 
 func startCluster(t testing.TB) *cluster { return startClusterOf(t, localcluster.Config{}) }
@@ -198,7 +200,7 @@ func (c *cluster) send(meters uint32, rate int) (stop func() int) {
 	go func() {
 		var n uint32
 		for began := time.Now(); ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
-			for due := uint32(time.Since(began).Seconds() * float64(rate)); n < due; n++ {
+			for due := uint32(time.Since(began).Seconds() * float64(rate)); n < due && (c.holdsBack == nil || !c.holdsBack(int(n))); n++ {
 				report := &api.Report{Id: uint64(n), Frame: onAir(n%meters, 1+n/meters), FrequencyHz: 868_100_000, DataRate: 7, RssiDbm: -100, Tmst: n}
 				if stations[int(n)%len(stations)].Offer(report, time.Time{}) != nil {
 					break // full, so try again

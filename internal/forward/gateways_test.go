@@ -36,6 +36,9 @@ func TestOneIgnoredGatewayHoldsUpNoOther(t *testing.T) {
 	c, server := startCluster(t), semtechtest.NewNetworkServer(t)
 	server.Ignore(1)
 	forwarder := c.forward("network-server", server.Address(), "--settle-late", "--gateway-rate", "10000")
+	// A meter's readings go one by one, so a busy machine cannot keep up, and must not be given more work for that. Nor may
+	// the stations' reports pass each other by so many counters that the nodes have to search for each.
+	c.holdsBack = func(number int) bool { return number >= min(int(c.acked.Load())+100, 3*api.SubscriptionAhead) }
 	stop := c.load(1, rate) // so that one shard takes far more than it may send ahead
 	await.Until(t, "the others' frames", func() bool { return framesAt(server) > 2*api.SubscriptionAhead })
 	sent := stop()

@@ -68,13 +68,17 @@ func (p *Pace) portion(items []*Item) []*Item {
 
 // follow keeps the pace ahead of the rate at which the source's feeds grow, until ctx ends.
 func (p *Pace) follow(ctx context.Context, from Source) {
+	p.keepAhead(ctx, func() (*api.Consumer, error) { return from.owed(ctx, from.Client.GetConsumerPartly) })
+}
+
+func (p *Pace) keepAhead(ctx context.Context, standing func() (*api.Consumer, error)) {
 	if p == nil || p.fixed {
 		return
 	}
 	var rates []float64
 	ends, endsAt := client.Cursors{}, time.Now()
 	for ticks := time.Tick(time.Second); ctx.Err() == nil; {
-		if consumer, err := from.owed(ctx, from.Client.GetConsumerPartly); err == nil {
+		if consumer, err := standing(); err == nil {
 			before, elapsed, grown := ends, time.Since(endsAt), uint64(0)
 			ends, endsAt = client.Cursors{}, time.Now()
 			for _, span := range consumer.Unconfirmed {
