@@ -1,12 +1,14 @@
 package client
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/admit"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // These are one core's part of Fernmoor's cluster, which acknowledges 2.7 times what its stations hear.
@@ -178,6 +180,14 @@ func TestBacklogMovesWhileSomeShardsWait(t *testing.T) {
 			t.Errorf("beside %d waiting shards, %d of 100 old reports were sent", waiting, sent)
 		}
 	}
+	knownbug.Expect(t, "waiting-shards-slow-backlog", func() error {
+		for _, waiting := range []uint64{6, 11} {
+			if sent := backlogBesideWaitingShards(t, waiting, 1, 0); sent < most {
+				return fmt.Errorf("beside %d waiting shards, %d of 100 old reports were sent", waiting, sent)
+			}
+		}
+		return nil
+	})
 }
 
 func TestADeepBacklogDrainsWhileManyShardsWait(t *testing.T) {

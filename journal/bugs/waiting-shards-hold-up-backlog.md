@@ -15,4 +15,11 @@
 
 **Cost.** While shards wait, a station can have 1,024 old reports in flight, as at any other time, and not 64. Of a deep backlog, the other shards' part all went in 10 s beside 4 or 6 waiting shards, and three quarters beside 8. This was not run on real processes.
 
+**What remains** is listed as `waiting-shards-slow-backlog`. Once half of the shards wait, the others' backlog can still fall behind, though it no longer stops. A checker, which was a model, measured this on the fake clock:
+
+| waiting shards, of 12 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 |
+|---|---|---|---|---|---|---|---|---|
+| sent in 10 s, of 100 old reports | 100 | 89 | 62 | 90 | 85 | 71 | 56 | 42 |
+| sent of the others' part of a deep backlog | 100% | 100% | 100% | 96% | 76% | 49% | 28% | 18% |
+
 **Tests.** `TestBacklogMovesWhileSomeShardsWait` and `TestADeepBacklogDrainsWhileManyShardsWait` in `client`.
