@@ -26,7 +26,7 @@ A confirmation as in 0.6 does leave earlier late frames waiting, also where 0.6 
 
 ## Unexplained
 
-In one of 66 runs of the default story, some of the 900 later readings had not come after a minute, on four overloaded cores. That run kept no logs. The script now prints the status and the verdicts in that case. Twelve of the other runs paused nodes or the agent meanwhile.
+In one of 69 runs of the default story, some of the 900 later readings had not come after a minute, on four overloaded cores. That run kept no logs. The script now prints the status and the verdicts in that case. Twelve of the other runs paused nodes or the agent meanwhile.
 
 ## Only read
 
