@@ -95,6 +95,7 @@ func (s *Subscription) Abandon(ctx context.Context, from Cursors) error {
 
 // Doubt lists as in doubt a batch, and all that is unconfirmed before it in its shard, while Run goes on. Confirm nothing
 // of that shard until it has returned. It fails with UNIMPLEMENTED below format level 6. After any other error they may be listed or not.
+// Beyond api.SpansKeptApart it joins the shard's nearest spans, and so also lists the confirmed readings between them.
 func (s *Subscription) Doubt(ctx context.Context, b *api.ReadingBatch) error {
 	s.mu.Lock()
 	h := s.shards[b.Shard]

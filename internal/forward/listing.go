@@ -39,9 +39,13 @@ func (a *account) overdue(ahead int, now time.Time) (batches int) {
 // queue has grown in this round, since only a new round has the cluster send fewer ahead for that.
 func (l *tracker) listOverdue(list func(*api.ReadingBatch) error, queued map[uint32]int, now time.Time) {
 	for shard, a := range l.shards {
-		if n := a.overdue(l.ahead(shard), now); n > 0 && !l.cannotList && queued[shard] <= l.listed[shard] {
-			last, outcome := a.batches[n-1].batch, make(chan error, 1)
-			a.listing = &listing{batches: n, since: now, outcome: outcome}
+		last, n := a.crowded, 0 // which lists no reading
+		if due := a.overdue(l.ahead(shard), now); due > 0 && queued[shard] <= l.listed[shard] {
+			last, n = a.batches[due-1].batch, due
+		}
+		if last != nil && a.listing == nil && !l.cannotList {
+			outcome := make(chan error, 1)
+			a.listing, a.crowded = &listing{batches: n, since: now, outcome: outcome}, nil
 			l.listings.Go(func() { outcome <- list(last) })
 		}
 	}

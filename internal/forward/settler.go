@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -22,6 +23,8 @@ const (
 // settler takes readings off the in-doubt list once they are delivered.
 type settler struct {
 	Source
+	refusalNote rate.Sometimes // a long list may refuse to be parted for days
+
 	mu     sync.Mutex
 	listed []*Item
 }
@@ -75,7 +78,7 @@ func (s *settler) settle(ctx context.Context) {
 		})
 	}
 	if err := shards.Wait(); err != nil {
-		s.Log.Warn("some delivered readings stay listed as in doubt", "error", err)
+		s.refusalNote.Do(func() { s.Log.Warn("some delivered readings stay listed as in doubt", "error", err) })
 	}
 }
 

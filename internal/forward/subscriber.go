@@ -149,7 +149,7 @@ func (s *Subscriber) Run(ctx context.Context) error {
 		abandon()
 	})()
 	s.abandon = abandon
-	s.settler = &settler{Source: s.Source}
+	s.settler = &settler{Source: s.Source, refusalNote: rate.Sometimes{Interval: time.Minute}}
 	var background sync.WaitGroup
 	background.Go(func() { s.settler.run(work) })
 	background.Go(func() { s.Pace.follow(work, s.Source) })

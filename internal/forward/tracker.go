@@ -29,6 +29,8 @@ type account struct {
 	batches  []inHand
 	readings int
 	listing  *listing // or nil
+	// crowded is the round's first batch, if its spans in doubt have yet to be joined. The ends of rounds add to those too, and join none.
+	crowded *api.ReadingBatch
 }
 
 type inHand struct {
@@ -50,6 +52,9 @@ func (l *tracker) add(b *api.ReadingBatch, now time.Time) []*Item {
 	if a == nil {
 		a = new(account)
 		l.shards[b.Shard] = a
+	}
+	if len(b.InDoubt) > api.SpansKeptApart && len(b.Readings) == 0 {
+		a.crowded = b
 	}
 	items := itemsOf(b, false)
 	a.batches, a.readings = append(a.batches, inHand{b, items, 0, now}), a.readings+len(items)

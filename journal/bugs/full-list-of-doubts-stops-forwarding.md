@@ -12,3 +12,9 @@ At the light load's pace, that would take about seven hours from an empty list. 
 **Cause.** `consumers.awaitsSettling` supposes that each span is a failure of the holder. But `forward.Subscriber` ends a round, and so lists a span, to get past any reading that is late or set aside. Settling can part spans up to 2,048, and each round adds one more beyond that.
 
 **Script.** `experiments/finds/testdata/clients4/full-list-of-doubts-stops-forwarding`. Another holder of the name stands in for the hours between about 2,000 and 4,093 spans. It showed in both runs, and the control passed. `FULL=1 LIMIT_S=1500` does without that holder, and has not been run to its end: the forwarder passed 2,048 spans by itself, and then fell behind on busy cores at 2,258. While all readings are late, the spans join.
+
+**Fix.** The command `Doubt`, which only forwarders and other holders that list as they go use, joins the nearest spans until 4,000 are left. The ends of rounds add spans and join none, so a round that finds more than 4,000 begins with a `Doubt` that lists nothing. A subscription that never calls `Doubt` still waits at 4,096, with no confirmed reading listed. To join in every claim was rejected, since that is the earlier bug.
+
+**Cost.** Beyond 4,000 spans, delivered readings are listed with the doubtful ones, for any forwarder without `--discards-repeats`. While the trickle lasts, that can be most of the new traffic, and a replay repeats it. By reading, a join can also list again a loss that was skipped between two spans.
+
+**Tests.** `consumers.TestATrickleOfDoubtsNeverStopsItsHolderAndNoneIsForgotten` and `forward.TestARoundThatFindsALongListOfDoubtsHasItJoinedOnce`.

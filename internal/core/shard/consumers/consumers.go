@@ -236,6 +236,7 @@ func (s *Registry) Claim(claim *control.Claim) *control.Result {
 }
 
 // Doubt lets a holder get past readings whose fate it does not know yet, without a new claim.
+// Its spans are no failures, and may come for days, so it also keeps the list short enough for the holder to be sent more.
 func (s *Registry) Doubt(d *control.Doubt) *control.Result {
 	return s.withConsumer(d.GetName(), func(c *consumer) *control.Result {
 		if c.holder != d.GetHolder() {
@@ -245,8 +246,23 @@ func (s *Registry) Doubt(d *control.Doubt) *control.Result {
 			s.doubt(c, span{c.confirmed, to})
 			c.confirmed = to
 		}
+		for len(c.inDoubt) > api.SpansKeptApart {
+			c.inDoubt = joinNearest(c.inDoubt)
+		}
 		return nil
 	})
+}
+
+// joinNearest joins the two spans that have the fewest readings between them. Those are still kept, as is all after the first span.
+func joinNearest(spans []span) []span {
+	nearest, gapBefore := 1, func(i int) uint64 { return spans[i].from - spans[i-1].to }
+	for i := 2; i < len(spans); i++ {
+		if gapBefore(i) < gapBefore(nearest) {
+			nearest = i
+		}
+	}
+	spans[nearest-1].to = spans[nearest].to
+	return slices.Delete(spans, nearest, nearest+1)
 }
 
 // doubt lists a span. Below the sixth level it joins the last one at the limit, and so lists the confirmed readings between them too.

@@ -1,6 +1,7 @@
 package consumers
 
 import (
+	"slices"
 	"testing"
 
 	"fernmoor.example/reweave/api"
@@ -29,5 +30,36 @@ func TestAFullListOfDoubtsHasNoConfirmedReadingAndItsHolderWaits(t *testing.T) {
 	}
 	if r := s.Settle(&control.Settle{Name: "c", Spans: []*api.Span{{From: 1, To: 2}}}); r.Code != 0 || s.Lags()[0].AwaitsSettling || stumble(1) != 2 {
 		t.Errorf("a settlement did not let it go on: code %d", r.Code)
+	}
+}
+
+func TestATrickleOfDoubtsNeverStopsItsHolderAndNoneIsForgotten(t *testing.T) {
+	const doubts, joined = waitsAtSpans + 100, waitsAtSpans + 100 - api.SpansKeptApart
+	s := newShard()
+	s.Level, s.readings = levels.Sixth, 1<<20
+	holder := s.Register("c").Holder
+	s.Claim(&control.Claim{Name: "c", Holder: holder, Stream: 1})
+	var sent uint64
+	var doubted []uint64
+	for n := range doubts {
+		delivered := uint64(5)
+		if n%10 == 9 {
+			delivered = 1
+		}
+		if sent += delivered + 1; s.Advance(&control.Advance{Name: "c", Holder: holder, Stream: 1, To: sent}).Sent != sent {
+			t.Fatalf("it was sent nothing after %d doubts", n)
+		}
+		s.Confirm(&control.Position{Name: "c", Offset: sent - 1})
+		s.Doubt(&control.Doubt{Name: "c", Holder: holder, To: sent})
+		doubted = append(doubted, sent-1)
+	}
+	spans := s.Get("c").InDoubt
+	if listed := s.Lags()[0].InDoubt; len(spans) != api.SpansKeptApart || listed != doubts+joined {
+		t.Errorf("%d spans have %d readings", len(spans), listed)
+	}
+	for _, offset := range doubted {
+		if !slices.ContainsFunc(spans, func(sp *api.Span) bool { return sp.From <= offset && offset < sp.To }) {
+			t.Fatalf("%d is no longer in doubt", offset)
+		}
 	}
 }
