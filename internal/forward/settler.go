@@ -61,6 +61,7 @@ func (s *settler) settle(ctx context.Context) {
 	s.listed = slices.DeleteFunc(s.listed, func(p *Item) bool {
 		fate := p.Fate()
 		if fate == Delivered {
+			p.countIn(&s.Counts.forwarded)
 			delivered[p.Shard] = append(delivered[p.Shard], p)
 		}
 		return fate != SetAside

@@ -4,7 +4,9 @@ package forward_test
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -21,6 +23,7 @@ import (
 type queue struct {
 	mu      sync.Mutex
 	waiting []*forward.Item
+	log     strings.Builder // its forwarder's
 }
 
 func (q *queue) Connect(context.Context) (forward.Conn, error) { return q, nil }
@@ -61,7 +64,7 @@ func (c *cluster) stopWithQueue(readings uint32, meanwhile func()) *queue {
 		await.Until(c.t, "the queue to be listed", func() bool { return len(c.inDoubt("queue")) > 0 })
 		meanwhile()
 	})
-	source := forward.Source{Client: c.admin, Name: consumerName + "/queue", Log: slog.New(slog.DiscardHandler), Counts: new(forward.Counts)}
+	source := forward.Source{Client: c.admin, Name: consumerName + "/queue", Log: slog.New(slog.NewTextHandler(&target.log, nil)), Counts: new(forward.Counts)}
 	check((&forward.Subscriber{Source: source, Target: target, DropsOvertaken: true, Hurry: stop, Queued: func() map[uint32]int {
 		if ctx.Err() == nil { // it moves only during the stop
 			return map[uint32]int{0: len(target.waiting)}
@@ -139,5 +142,13 @@ func TestAQueueCountsAgainstWhatAShardMaySendAhead(t *testing.T) {
 	await.Until(t, "the shard to wait", func() bool { return target.given.Load() >= api.SubscriptionAhead })
 	if sent := c.consumer("queue").Outstanding[0].To; sent > api.SubscriptionAhead {
 		t.Errorf("a kill would leave %d readings unsent and in doubt", sent)
+	}
+}
+
+func TestAReadingThatArrivesAfterItsRoundIsCountedOnce(t *testing.T) {
+	t.Parallel()
+	const readings = 20
+	if target := startCluster(t).stopWithQueue(readings, func() {}); !strings.Contains(target.log.String(), fmt.Sprintf("forwarded=%d\n", readings)) {
+		t.Error(target.log.String())
 	}
 }

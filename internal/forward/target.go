@@ -50,6 +50,7 @@ type Item struct {
 	fate    atomic.Int32
 	left    atomic.Bool // it has been Sent or SetAside, whereas one that the target does not need is Delivered at once
 	handed  atomic.Bool // see NoteHandedOver
+	counted atomic.Bool // see countIn
 	readAt  time.Time   // or earlier
 	from    *Subscriber
 }
@@ -71,7 +72,14 @@ func (p *Item) SetFate(f Fate) {
 // NoteHandedOver comes before an item is made Unsure because the target's answer does not show that it was used. To send it again would show no more.
 func (p *Item) NoteHandedOver() {
 	if p.handed.Store(true); p.from != nil {
-		p.from.Counts.forwarded.Add(1)
+		p.countIn(&p.from.Counts.forwarded)
+	}
+}
+
+// countIn counts an item that the target has taken, once, whether its round or the settler is the first to see that.
+func (p *Item) countIn(forwarded *atomic.Uint64) {
+	if !p.counted.Swap(true) {
+		forwarded.Add(1)
 	}
 }
 

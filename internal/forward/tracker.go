@@ -67,8 +67,8 @@ func (l *tracker) confirmDelivered() {
 		for len(a.batches) > 0 && a.listing == nil {
 			first := &a.batches[0]
 			for first.done < len(first.items) && first.items[first.done].Fate() == Delivered {
+				first.items[first.done].countIn(l.delivered)
 				first.done++
-				l.delivered.Add(1)
 			}
 			if first.done < len(first.items) {
 				break
@@ -187,7 +187,7 @@ func (l *tracker) close() (left map[uint32][]*Item) {
 func (l *tracker) retire(b inHand) []*Item {
 	for _, p := range b.items[b.done:] {
 		if p.Fate() == Delivered {
-			l.delivered.Add(1)
+			p.countIn(l.delivered)
 		}
 	}
 	return b.items

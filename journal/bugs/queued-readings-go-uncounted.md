@@ -10,3 +10,7 @@
 By reading, that is all of a station's backlog under `--settle-late`, and the watch for stalls then takes a moving queue for a stall.
 
 **Script.** `experiments/finds/testdata/clients4/queued-readings-go-uncounted`.
+
+**Fix.** The settler counts too, and an item remembers that it has been counted.
+
+**Test.** `forward.TestAReadingThatArrivesAfterItsRoundIsCountedOnce`.
