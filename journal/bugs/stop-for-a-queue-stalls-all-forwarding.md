@@ -10,3 +10,9 @@ Another gateway's live readings waited for up to 33 s, and about 350 of them wer
 **Cause.** `Subscriber.Run` ends its last round, and `finishQueue` then sends the queue while no shard is read. `Post.vacate` comes only afterwards, so no standby takes over. A successor that is started without `--standby` does, but the queue is then left unsent.
 
 **Script.** `experiments/finds/testdata/clients4/stop-for-a-queue-stalls-all-forwarding`.
+
+**Fix.** After the signal the forwarder goes on as usual for as long as its queue shrinks, and only then begins to stop (`netserver.outlastQueue`). To let the standby take over at once was rejected: either the queue stays unsent, or both send in one gateway's name, and a server may acknowledge and drop what exceeds its pace.
+
+**What is left.** If the gateway is still beyond its pace at the signal, the queue does not shrink. After 5 s the forwarder then reads no more and sends the queue, as before, which takes up to 20 s for each shard's 2,048 readings at the default rate.
+
+**Tests.** `netserver.TestAStopBeginsOnceTheQueueIsSentOrNoLongerShrinks` and `forward.TestAStopForOneGatewaysQueueHoldsUpNoOther`.

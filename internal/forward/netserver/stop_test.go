@@ -1,0 +1,35 @@
+package netserver
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"fernmoor.example/reweave/client"
+)
+
+func TestAStopBeginsOnceTheQueueIsSentOrNoLongerShrinks(t *testing.T) {
+	for name, c := range map[string]struct {
+		cause             error
+		queued, perSecond int
+		want              time.Duration
+	}{
+		"none":      {context.Canceled, 0, 0, 0},
+		"shrinking": {context.Canceled, 3000, -100, 30 * time.Second},
+		"growing":   {context.Canceled, 3000, 100, shrinksWithin},
+		"replaced":  {client.ErrFenced, 3000, -100, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, stop := context.WithCancelCause(t.Context())
+			began := time.Now()
+			later, release := outlastQueue(ctx, func() int { return c.queued + c.perSecond*int(time.Since(began)/time.Second) })
+			defer release()
+			stop(c.cause)
+			if <-later.Done(); time.Since(began) != c.want || !errors.Is(context.Cause(later), c.cause) {
+				t.Errorf("%s: it began after %v, with the cause %v", name, time.Since(began), context.Cause(later))
+			}
+		})
+	}
+}
