@@ -9,7 +9,8 @@ import (
 )
 
 func init() {
-	scenarios["stop-for-a-queue-stalls-all-forwarding"] = stopStallsAll
+	scenarios["stop-for-a-queue-stalls-all-forwarding"] = func(r *rig) (bool, string) { return stopStallsAll(r, false) }
+	scenarios["stop-for-a-growing-queue-stalls-forwarding"] = func(r *rig) (bool, string) { return stopStallsAll(r, true) }
 	scenarios["queued-readings-go-uncounted"] = queuedUncounted
 }
 
@@ -30,7 +31,7 @@ func (s *lns) awaitQuiet() {
 }
 
 // The active forwarder gets SIGTERM while one gateway has a queue, and a standby is ready. In the control it is killed.
-func stopStallsAll(r *rig) (bool, string) {
+func stopStallsAll(r *rig, grows bool) (bool, string) {
 	r.cluster(3, 3)
 	meters := r.addMeters(6000, frame.Full, 40)
 	ns := r.lns()
@@ -43,6 +44,10 @@ func stopStallsAll(r *rig) (bool, string) {
 		gateways[1].push(quiet[i])
 	})
 	burst(gateways[0], meters[:4000])
+	calm := func() {}
+	if grows { // the gateway stays beyond its pace
+		calm = paced(150, func(i int) { gateways[0].push(meters[i%4000].clean()) })
+	}
 	time.Sleep(2 * time.Second)
 	signalled, signal := time.Now(), syscall.SIGTERM
 	if control {
@@ -50,6 +55,7 @@ func stopStallsAll(r *rig) (bool, string) {
 	}
 	active.stop(signal)
 	took := time.Since(signalled)
+	calm()
 	time.Sleep(8 * time.Second)
 	stop()
 	ns.awaitQuiet()
