@@ -46,12 +46,18 @@ func TestATrickleOfDoubtsNeverStopsItsHolderAndNoneIsForgotten(t *testing.T) {
 		if n%10 == 9 {
 			delivered = 1
 		}
-		if sent += delivered + 1; s.Advance(&control.Advance{Name: "c", Holder: holder, Stream: 1, To: sent}).Sent != sent {
+		sent += delivered + 1
+		doubted = append(doubted, sent-1)
+		if c := s.consumer("c"); n < api.SpansKeptApart-10 { // commands would take seconds, since each answer has the whole list
+			c.confirmed, c.sent = sent, sent
+			s.doubt(c, span{sent - 1, sent})
+			continue
+		}
+		if s.Advance(&control.Advance{Name: "c", Holder: holder, Stream: 1, To: sent}).Sent != sent {
 			t.Fatalf("it was sent nothing after %d doubts", n)
 		}
 		s.Confirm(&control.Position{Name: "c", Offset: sent - 1})
 		s.Doubt(&control.Doubt{Name: "c", Holder: holder, To: sent})
-		doubted = append(doubted, sent-1)
 	}
 	spans := s.Get("c").InDoubt
 	if listed := s.Lags()[0].InDoubt; len(spans) != api.SpansKeptApart || listed != doubts+joined {
