@@ -136,7 +136,7 @@ func (f *feeds) readings(options client.ReadOptions) readFunc {
 	reader := f.auditor.Reader(f.name)
 	reader.Filtered = options.Stations != nil
 	return func(ctx context.Context, options client.ReadOptions, handle func(batch) error) error {
-		options.OnStream = reader.ServedBy
+		options.OnStream, options.InDoubt = reader.ServedBy, true // a restored cluster may still be delivering others' readings
 		return f.client.ReadReadings(ctx, options, func(b *api.ReadingBatch) error {
 			return handle(batch{b.Shard, b.NextOffset, b.EndOffset, func(times *timetable) {
 				inTurn(times, b.Readings, b.NextOffset, func(at time.Time, readings []*api.Reading, next uint64) {
