@@ -41,7 +41,7 @@ func TestTheNodesOfTwoRestoresRefuseEachOther(t *testing.T) {
 	}
 	dirs := map[string]provision.Dir{}
 	for _, name := range []string{"earlier", "new", "later"} {
-		s.run("restore site.backup " + name + " --accept-repeats" + withPassphrase)
+		s.run("restore site.backup " + name + " --accept-repeats --rehearsal" + withPassphrase) // so that all begin the same era
 		dirs[name] = provision.Dir(filepath.Join(s.work, name))
 	}
 	s.refused("serve --credential new/node101/credential.pem --data earlier/node101/data --listen "+s.Node(1).Address, "different restores")
@@ -77,7 +77,7 @@ func TestTheNodesOfTwoRestoresRefuseEachOtherWithReissuedCredentials(t *testing.
 	for _, n := range s.Nodes() {
 		n.Kill()
 	}
-	s.run("restore site.backup rehearsal --accept-repeats" + withPassphrase)
+	s.run("restore site.backup rehearsal --rehearsal --accept-repeats" + withPassphrase)
 	s.run("restore site.backup new --accept-repeats" + withPassphrase)
 	live := provision.Dir(filepath.Join(s.work, "new"))
 	for id := uint32(101); id <= 103; id++ {

@@ -1,6 +1,8 @@
 package commands_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"fernmoor.example/reweave/client"
@@ -26,6 +28,7 @@ func TestAReaderThatBeganInARestoredClusterGoesOnAfterASecondRestore(t *testing.
 	for _, n := range first {
 		n.Kill()
 	}
+	s.check(os.Remove(filepath.Join(s.work, "site.backup-restored.json"))) // for the harder case, in which both begin the same era
 	s.run("restore site.backup again --accept-repeats" + withPassphrase)
 	s.startRestored("again")
 	s.admitAdmin("again")
