@@ -172,7 +172,7 @@ type restoreCmd struct {
 	Backup string   `placeholder:"NAME" help:"One that 'backups list' shows. Default: the newest that is not damaged."`
 
 	Replace   bool `xor:"purpose" help:"The old cluster is lost, so the new one's scheduler may take over the place of the backups. Default if a new node has an old one's address."`
-	Rehearsal bool `xor:"purpose" help:"The old cluster is still in use, so write no credential for a scheduler. Default otherwise."`
+	Rehearsal bool `xor:"purpose" help:"The old cluster is still in use, so write no credential for a scheduler, and no note beside the backup."`
 
 	Postgres      []string `placeholder:"URL" sep:"none" help:"The database of 'forward postgres'. Nothing that it got after the backup is delivered again. Give it again for another."`
 	Table         []string `default:"reweave_readings" help:"The tables of readings. Each is read in every database that has it."`

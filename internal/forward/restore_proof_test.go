@@ -130,7 +130,7 @@ func TestARehearsalsBackupKeepsTheLiveOneAndRepeatsNoReading(t *testing.T) {
 
 	dir, args := provision.Dir(filepath.Join(t.TempDir(), "rehearsal")), []string{binary, "restore", backup}
 	addresses := []string{must(localcluster.FreeAddress()), must(localcluster.FreeAddress()), must(localcluster.FreeAddress())}
-	run(t, slices.Concat(args, []string{string(dir)}, addresses, []string{"--postgres", db.url, "--table", "live"})...)
+	run(t, slices.Concat(args, []string{string(dir)}, addresses, []string{"--rehearsal", "--postgres", db.url, "--table", "live"})...)
 	for i, address := range addresses {
 		id := uint32(101 + i)
 		start(t, binary, "serve", "--credential", dir.NodeCredential(id), "--data", dir.NodeData(id), "--listen", address)
@@ -184,8 +184,9 @@ func TestASecondRestoreBeginsAboveTheFirst(t *testing.T) {
 		run(t, append([]string{binary, "restore", backup, string(dir), "--accept-repeats"}, flags...)...)
 		return topology.OwnHistory(must(layout.Stored(layout.Config{FS: vfs.System, Dir: dir.NodeData(101), Node: 101, Cluster: c.Admin.ClusterID()}))).Era
 	}
-	if eras := []uint64{restoredEra(backup, "--rehearsal"), restoredEra(backup), restoredEra(backup)}; !slices.Equal(eras, []uint64{1, 1, 2}) {
-		t.Errorf("a rehearsal and two restores begin the eras %v", eras)
+	elsewhere := []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"} // with no --replace, as in a plan from release 0.6
+	if eras := []uint64{restoredEra(backup, "--rehearsal"), restoredEra(backup), restoredEra(backup, elsewhere...), restoredEra(backup)}; !slices.Equal(eras, []uint64{1, 1, 2, 3}) {
+		t.Errorf("a rehearsal and three restores begin the eras %v", eras)
 	}
 	c.reweave("backup", backup) // so that cluster was not lost after all
 	first, copied := restoredEra(backup), filepath.Join(t.TempDir(), "copy")

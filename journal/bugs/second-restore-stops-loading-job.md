@@ -7,6 +7,7 @@
 **The cause.** Both restores begin the same era, each at a random base, so in half of the shards the later rows have lower offsets.
 
 **The fix.** A restore notes its newest era beside the backup, and the next begins above that. A rehearsal notes nothing, and a note that is older than the backup is ignored. Otherwise 31 drills would take offsets past what a JSON number holds.
+At first a restore to new addresses without `--replace` noted nothing either, and said nothing of it, which a model found in checking the fix. Now only `--rehearsal` leaves the note out. The cost is that each drill of one backup without that flag takes an era.
 
 **What remains,** as `unnoted-restore-stops-loading-job`. A copied file or a read-only place lacks the note, and the note lacks the first cluster's accepted losses. These were thought through for that, and none was built.
 

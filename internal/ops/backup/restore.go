@@ -55,7 +55,7 @@ type Backup struct {
 type Purpose int
 
 const (
-	// Unsaid is taken for Replacement if a new node has an old one's address, and otherwise for Rehearsal.
+	// Unsaid is taken for Replacement if a new node has an old one's address. Otherwise it gives no credential for a scheduler.
 	Unsaid Purpose = iota
 	// Replacement gives a cluster whose scheduler may take over the place of the backups.
 	Replacement
@@ -191,7 +191,8 @@ func (b *Backup) Restore(ctx context.Context, dir provision.Dir, places []*api.N
 	err = dir.FillAtOnce(func(dir provision.Dir, _ string) error {
 		return errors.Join(r.fill(ctx, dir, b), r.close())
 	})
-	if err == nil && !b.stopped && b.isReplacedBy(r.Topology) { // rehearsals would use up the eras that a JSON number holds
+	// Rehearsals would use up the eras that a JSON number holds. But one era too many costs less than one too few, so the operator must have said so.
+	if err == nil && !b.stopped && b.Purpose != Rehearsal {
 		r.Unnoted = errors.Join(r.Unnoted, b.noteRestore(ctx, lastRestore{b.Authority.Cluster(), r.recovery.BeganUnix, r.newestEra}))
 	}
 	return r.Restored, err

@@ -46,7 +46,7 @@ def test(rig):
     taken = until(lambda: len(rig.backups(place)) == 2, 60)
     lines = [json.loads(line) for line in rig.ok("tail", "--no-follow").splitlines()]
     lacking, twice = rig.judge(name_of(bytes.fromhex(line["payload"])) for line in lines)
-    want = [(None, False, False), (None, False, False), (None, True, True), (1, True, False), (2, True, False)]
+    want = [(None, False, False), (1, False, False), (1, True, True), (2, True, False), (3, True, False)]
     return got != want or not taken or lacking or twice, "the noted era, the credential and the warning are %s. The last cluster took the place: %s. It lacks %d readings, and has %d twice" % (
         got, taken, len(lacking), len(twice))
 
