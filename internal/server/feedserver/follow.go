@@ -53,6 +53,9 @@ func (s *Server) newFollower(number uint32, verdicts bool) (*follower, error) {
 	if verdicts {
 		f.feed = r.Verdicts
 	}
+	if err := f.checkForked(); err != nil {
+		return nil, err
+	}
 	f.reader = f.feed.NewReader()
 	f.window.evict = f.reader.Shrink
 	return f, nil

@@ -39,6 +39,15 @@ func (f *follower) checkCursor(c *api.Cursor, consumer string) error {
 	return f.errOtherHistory(offset)
 }
 
+// checkForked makes readers wait while a restored feed still ends among the cursors that a witness has from another
+// history. A batch would give such a cursor the name of this one, and checkCursor would refuse it from then on.
+func (f *follower) checkForked() error {
+	if end := f.feed.End(); api.Jumps(0, end) && topology.IsForeign(f.server.cfg.Topology(), uint32(f.number), end) {
+		return status.Errorf(codes.Unavailable, "node %d has yet to begin the restored offsets of shard %d", f.server.cfg.Node, f.number)
+	}
+	return nil
+}
+
 func (f *follower) errOtherHistory(offset uint64) error {
 	return status.Errorf(codes.OutOfRange, "offset %d of shard %d is of a history that a restore or an accepted loss gave up: "+startOver, offset, f.number)
 }

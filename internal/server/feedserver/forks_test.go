@@ -81,3 +81,19 @@ func TestAConfirmationNeedsANameOnlyWhereAnotherHistorysCursorsArePlaced(t *test
 		t.Error("a cursor with no name is refused after a single restore")
 	}
 }
+
+// Until its first leader has forked it, a restored feed ends at the cursor that a witness has from another restore.
+func TestARestoredFeedGivesNoCursorThatItWouldRefuse(t *testing.T) {
+	s, base := afterALoss(t, nil)
+	end := base + 8
+	s.cfg.Topology().Histories[0].Foreign = []*api.ForeignOffsets{{From: base, To: end + 1}}
+	for name, request := range map[string]*api.ReadRequest{
+		"the witness":  {Cursors: []*api.Cursor{{Offset: end, History: theirs}}, Consumer: "table", FollowsSplits: true},
+		"a new reader": {ShardsFromNewest: []uint32{0}, FollowsSplits: true},
+	} {
+		var sent firstBatch
+		if err := s.read(request, &sent, false); len(sent.from) > 0 || status.Code(err) != codes.Unavailable {
+			t.Errorf("%s got batches from %v, and %v", name, sent.from, err)
+		}
+	}
+}
