@@ -27,6 +27,18 @@ The same was done for a3dd6f19, which has the fixes of erasure, kept frames, bli
 
 The two runs near 45 µs were short of CPU. These runs show no cost.
 
+And for 8f5efe85, which has the fixes of failovers, of second passes, of clocks and of former AppSKeys, with the new seeds 95700 to 95702. Every audit was clean.
+
+| measure | 0.6 | 8f5efe85 |
+|---|---|---|
+| Recovered | 98.9, 98.9 and 98.9% | 98.9, 98.9 and 98.9% |
+| CPU for each report, µs | 38.3, 38.7 and 38.2 | 38.8, 36.1 and 40.4 |
+| A node's most memory, MB | 1,500, 1,156 and 1,456 | 1,246, 1,366 and 1,215 |
+| Delivery at p99, ms | 185, 186 and 183 | 184, 182 and 186 |
+| Failover, ms | 233, 212 and 241 | 276, 285 and 249 |
+
+The CPU's medians differ by 1%, which is within the spread. The failover was 7 to 73 ms longer in each pair, which was not traced.
+
 This job has no agent, forwarder or `sync`, so it says nothing of their fixes. [With 27 million meters](../where-the-time-goes.md#against-release-06), f0254dc2 showed no cost either.
 
 ## The testers' scripts
