@@ -37,7 +37,7 @@ And for 8f5efe85, which has the fixes of failovers, of second passes, of clocks 
 | Delivery at p99, ms | 185, 186 and 183 | 184, 182 and 186 |
 | Failover, ms | 233, 212 and 241 | 276, 285 and 249 |
 
-The CPU's medians differ by 1%, which is within the spread. The failover was 7 to 73 ms longer in each pair, which was not traced.
+The CPU's medians differ by 1%, which is within the spread. The failover was 8 to 73 ms longer in each pair, which was not traced.
 
 This job has no agent, forwarder or `sync`, so it says nothing of their fixes. [With 27 million meters](../where-the-time-goes.md#against-release-06), f0254dc2 showed no cost either.
 
