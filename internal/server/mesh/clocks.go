@@ -20,6 +20,8 @@ type peerClock struct {
 	// ahead is its monotonic clock less this node's, and zero its time of day when that clock began.
 	ahead time.Duration
 	zero  time.Time
+	// ownZero is this node's zero as of heardAt.
+	ownZero time.Time
 }
 
 const clocksBytes = 17
@@ -28,13 +30,13 @@ func appendClocks(now time.Duration, wall time.Time) []byte {
 	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64([]byte{clocks}, uint64(now)), uint64(wall.UnixNano()))
 }
 
-func (c *peerClock) hear(now time.Duration, body []byte) {
+func (c *peerClock) hear(now time.Duration, wall time.Time, body []byte) {
 	sent := time.Duration(binary.LittleEndian.Uint64(body[1:]))
 	ahead := sent - now
 	if c.known {
 		ahead = max(ahead, c.ahead-(now-c.heardAt)/mostDrift)
 	}
-	*c = peerClock{true, now, ahead, time.Unix(0, int64(binary.LittleEndian.Uint64(body[9:]))).Add(-sent)}
+	*c = peerClock{true, now, ahead, time.Unix(0, int64(binary.LittleEndian.Uint64(body[9:]))).Add(-sent), wall.Round(0).Add(-now)}
 }
 
 func (l *link) peerClock() peerClock {
@@ -66,7 +68,10 @@ func (m *Mesh) TimesOfDay() (earliest, latest time.Time) {
 // Behind returns how far this node's time of day lies behind the middle one of those, or the later of two.
 // It counts whole seconds, since a long link makes a peer's clock seem a little slow.
 func (m *Mesh) Behind() time.Duration {
-	all := slices.AppendSeq([]time.Duration{0}, m.peersAhead(m.cfg.Process.Wall().Round(0)))
+	all := []time.Duration{0}
+	for ahead := range m.peersAhead(m.cfg.Process.Wall().Round(0)) {
+		all = append(all, ahead)
+	}
 	slices.Sort(all)
 	return all[len(all)/2].Truncate(time.Second)
 }
@@ -75,7 +80,7 @@ func (m *Mesh) Behind() time.Duration {
 // far from that on one side. It then returns the middle one, or the nearer of two.
 func (m *Mesh) AgreedTime() time.Time {
 	wall := m.cfg.Process.Wall()
-	if !m.outvoted.Load() { // as of the last message, so that a suspension does not make every peer seem slow
+	if !m.outvoted.Load() { // as of the last message
 		return wall
 	}
 	return wall.Add(m.outvotedBy(wall))
@@ -83,9 +88,17 @@ func (m *Mesh) AgreedTime() time.Time {
 
 func (m *Mesh) compareClocks() { m.outvoted.Store(m.outvotedBy(m.cfg.Process.Wall()) != 0) }
 
-// outvotedBy overlooks as much as a slow link can make a peer's clock seem behind.
+// outvotedBy overlooks as much as a slow link can make a peer's clock seem behind. A peer that has not been heard since this
+// node's time of day was stepped counts as agreeing, since the step may have ended a suspension, which makes it seem slow by as much.
 func (m *Mesh) outvotedBy(wall time.Time) time.Duration {
-	all := slices.AppendSeq(make([]time.Duration, 1, 16), m.peersAhead(wall.Round(0)))
+	wall = wall.Round(0)
+	all, ownZero := make([]time.Duration, 1, 16), wall.Add(-m.cfg.Process.Now())
+	for ahead, c := range m.peersAhead(wall) {
+		if c.ownZero.Sub(ownZero).Abs() > timing.Deadline {
+			ahead = 0
+		}
+		all = append(all, ahead)
+	}
 	slices.Sort(all)
 	if by := min(max(0, all[(len(all)-1)/2]), all[len(all)/2]); by.Abs() > timing.Deadline {
 		return by
@@ -93,11 +106,11 @@ func (m *Mesh) outvotedBy(wall time.Time) time.Duration {
 	return 0
 }
 
-func (m *Mesh) peersAhead(wall time.Time) iter.Seq[time.Duration] {
-	return func(yield func(time.Duration) bool) {
+func (m *Mesh) peersAhead(wall time.Time) iter.Seq2[time.Duration, peerClock] {
+	return func(yield func(time.Duration, peerClock) bool) {
 		now := m.cfg.Process.Now()
 		for _, l := range *m.links.Load() {
-			if c := l.peerClock(); c.known && now-c.heardAt < timing.Deadline && !yield(c.zero.Add(now+c.ahead).Sub(wall)) {
+			if c := l.peerClock(); c.known && now-c.heardAt < timing.Deadline && !yield(c.zero.Add(now+c.ahead).Sub(wall), c) {
 				return
 			}
 		}

@@ -3,6 +3,8 @@ package mesh
 import (
 	"testing"
 	"time"
+
+	"fernmoor.example/reweave/internal/loop"
 )
 
 func TestAPeersClockIsReadFromItsQuickestMessage(t *testing.T) {
@@ -10,9 +12,47 @@ func TestAPeersClockIsReadFromItsQuickestMessage(t *testing.T) {
 	var c peerClock
 	for i, delay := range []time.Duration{300 * time.Millisecond, time.Millisecond, 6 * time.Second} {
 		sent := time.Duration(i) * time.Second
-		c.hear(sent+delay, appendClocks(sent+ahead, time.Unix(5000, 0).Add(sent+ahead)))
+		c.hear(sent+delay, time.Time{}, appendClocks(sent+ahead, time.Unix(5000, 0).Add(sent+ahead)))
 	}
 	if c.ahead > ahead || c.ahead < ahead-10*time.Millisecond || c.zero.Unix() != 5000 {
 		t.Errorf("it is taken to be %v ahead, and to have begun at %d", c.ahead, c.zero.Unix())
+	}
+}
+
+// stoppedClocks move only when a test sets them.
+type stoppedClocks struct {
+	loop.Process
+	now  time.Duration
+	wall time.Time
+}
+
+func (c *stoppedClocks) Now() time.Duration { return c.now }
+func (c *stoppedClocks) Wall() time.Time    { return c.wall }
+
+// A machine's monotonic clock stands still while it is suspended, so what its peers said before then seems both recent and slow.
+func TestOnlyThePeersThatWereHeardSinceAStepOfTheClockOutvoteIt(t *testing.T) {
+	for _, nodes := range []uint32{3, 4, 5, 9} {
+		for _, suspended := range []bool{true, false} {
+			own, right := &stoppedClocks{now: time.Minute, wall: time.Unix(50_000, 0)}, time.Unix(50_000, 0)
+			m, links := New(Config{Process: own}), map[uint32]*link{}
+			m.links.Store(&links)
+			peersNow := time.Hour
+			hear := func(peer uint32) {
+				links[peer].hear(appendClocks(peersNow, right))
+				m.compareClocks()
+			}
+			for peer := range nodes - 1 {
+				links[peer] = &link{mesh: m}
+				hear(peer)
+			}
+			if own.wall = own.wall.Add(time.Hour); suspended {
+				peersNow, right = peersNow+time.Hour, own.wall
+			}
+			for peer := range nodes - 1 {
+				if hear(peer); (suspended || peer >= nodes/2) && !m.AgreedTime().Equal(right) {
+					t.Errorf("%d nodes, suspended %t: after %d peers' messages the time is off by %v", nodes, suspended, peer+1, m.AgreedTime().Sub(right))
+				}
+			}
+		}
 	}
 }
