@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/lab/knownbug"
+	"fernmoor.example/reweave/internal/store/numbering"
 )
 
 // newDisabledRig has a meter that was disabled an hour after the rig's start, an hour ago.
@@ -99,6 +100,32 @@ func TestADisabledDevicesGuessesWaitUntilItIsEnabledOrRemoved(t *testing.T) {
 			r.wantCounters(m, 0, 1)
 			r.checkFollower()
 		}
+	}
+}
+
+func TestADisabledDevicesGuessesOutlastALeapOfTheClockAndAShutShard(t *testing.T) {
+	for _, shut := range []bool{false, true} {
+		r, m := newDisabledRig(t, frame.Lean)
+		r.offerEdited(record.Report.DoubtTime, time.Minute, m, 0)
+		r.offerHeard(r.now, m, 1)
+		r.run(time.Minute)
+		step := 5 * day
+		if shut {
+			r.elect()
+			r.leader.Shut, step = func() bool { return shut }, time.Hour
+			r.log = append(r.log, r.leader.Fork(numbering.Base(1, 7)))
+			r.applyEntry(r.log[len(r.log)-1])
+		}
+		for range 5 * day / step {
+			r.now += step
+			r.execute(&control.Command{Op: &control.Command_Ends{}})
+		}
+		shut = false
+		r.run(time.Minute)
+		r.put(m)
+		r.run(time.Minute)
+		r.wantCounters(m, 0)
+		r.checkFollower()
 	}
 }
 

@@ -26,12 +26,13 @@ func holdWhileShut(p *parts) {
 	}
 }
 
+// oweRenewals includes disabled devices, whose frames with guessed times wait for the operator too.
 func oweRenewals(p *parts, since time.Duration) {
 	if p.kept.Counts().Waiting == 0 {
 		return
 	}
 	for r := range table.Row(p.sessions.Rows()) {
-		if sessions.AwaitsDecision(&p.sessions.View, r) {
+		if sessions.AwaitsDecision(&p.sessions.View, r) || p.dormant.Has(r) {
 			p.kept.TryAgain(kept.Due(p.sessions.At(r).Addr()).OwedFrom(since))
 		}
 	}
