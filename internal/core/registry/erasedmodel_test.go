@@ -484,3 +484,25 @@ func TestTheRepeatOfAnErasureThatWasCutShortTakesTheGuesses(t *testing.T) {
 		t.Error("a reading from before the erasure is served")
 	}
 }
+
+func TestTheRepeatOfASecondErasureTakesTheGuessesFromBetweenTheTwo(t *testing.T) {
+	after := func(pause time.Duration) error {
+		d := newDeviceModel(t)
+		d.eraseNow(1)
+		d.register()
+		d.arrive(d.hear(false, false))
+		guess := d.hear(false, true)
+		d.arrive(guess)
+		d.wait(pause)
+		undoneMs := d.timeOfDay().UnixMilli()
+		d.wait(time.Minute)
+		if d.erase(1, undoneMs, true); d.outcomeOf(guess.fcnt).reading {
+			return errors.New("a reading from before the second erasure is served")
+		}
+		return nil
+	}
+	if err := after(30 * time.Second); err != nil {
+		t.Error(err)
+	}
+	knownbug.Expect(t, "quick-second-erasure-spares-guesses", func() error { return after(time.Second) })
+}
