@@ -1,21 +1,27 @@
-# A test of what a restored cluster delivers, before release 0.7
+# The check of the fixes of restores
 
-A model that had written none of the fixes tested them on real processes, beside release 0.6.
+A model that had written none of them checked 55eab037, cf075c01, f6db484c, aab2dcee, 6fce38c5, d872387f, 3f79199d and c5954b24.
 
-**What it found.** It mended [finalized-restore-takes-old-key](../bugs/finalized-restore-takes-old-key.md) and [shut-shard-never-splits](../bugs/shut-shard-never-splits.md).
-It left [disabled-in-outage-loses-readings](../bugs/disabled-in-outage-loses-readings.md) and [restore-keeps-mistyped-key](../bugs/restore-keeps-mistyped-key.md) open. The fixes had caused all four.
+## What did not hold
 
-**What held.** In each of these, a table that had lagged ended with every reading that the lost cluster had delivered, once.
+- A restore to new addresses without `--replace` noted no era, and said nothing of that. So a plan from release 0.6 still had [the loading job's bug](../bugs/second-restore-stops-loading-job.md). Now only `--rehearsal` leaves the note out.
+- The note had given two restores different eras in three tests of `test/commands` and in one script, which were written for the same era. They have it again.
+- The reader of `sim run` did not set `InDoubt`. By the code, it would have stopped in a restored cluster once it went on from cursors. It now sets it, which no test covers.
+- The test of an AppSKey that changed after a backup was out of date, since such a frame now waits for the time of the change. It checks that wait, gives the time, and then demands the same payload as before.
+- An older race [stopped both forwarders after a second restore](../bugs/early-batch-renames-a-cursor.md). With its fix, the two tests passed six times each on a busy machine.
 
-- 6,000 meters sent 36,000 frames, of which 8,671 were repaired.
-- Six meters sent 400 frames each after the backup, a quarter of them damaged. Release 0.6 lost 96 repaired readings of such a run.
-- Only a Kafka topic had 808 repaired readings, with joins and new AppSKeys among them. No station returned, and every node was killed while the cluster was shut. The broker was franz-go's.
-- All five profiles were repaired at three lengths, and no station returned. That also held across a split, and across a second restore, before the cluster was open.
-- An AppSKey changed five times, and each was imported while the cluster was shut. A key in between was also imported after it was open.
+## What held
 
-`meters remove --at` before the round delivered a disabled device's readings, as the manual says.
-`TestAcceptLoss`, 14 earlier scripts about backups and restores, the fixes' own scripts and `restore-beside-0.6` passed. So did the seeded disasters, with seeds 1 to 7, on a machine with a load of about 100.
+- The tests of cf075c01, c5954b24 and aab2dcee fail with their fixes taken out.
+- `backup-within-a-split` restores a backup that was taken while splits waited, after the lost cluster had finished them. Two tables each had all 2,262 readings once, and the restore had read only one of them.
+- `notes-in-a-bucket` restores from SeaweedFS for each purpose, and with a key that can only read.
+- By the code, expiry removes a backup whose manifest it cannot fetch only once a newer one with no holes has been read back. It keeps the erasures' records for it.
+- `tail`, `meters correct` and the forwarders of tables and topics all set `InDoubt`. The other forwarders subscribe, and the network server's only asks for the feeds' ends.
+- The whole tests of the shard's packages, the registry, the backups, the admin server and the client passed, as did 19 earlier scripts about restores, erasures and rehearsals.
+- The tests of a resent frame's AppSKey, of rehearsals and of readers after a restore are as strict as before.
 
-**What was not tried.** No cluster stayed shut for days. By a reading of the code it renews no kept frame meanwhile, so a suspended session's can expire after about two days. Nor were the limits of 250,000 repairs and 65,536 keys reached, or erasures tested.
+## What remains
 
-**One test depends on timing.** The seeded disasters wait 300 ms for a damaged frame to be repaired before its meter's AppSKey may change. That has not been seen to fail.
+- A Go program without `InDoubt` that began after a restore gets `ErrInDoubt` if it is restarted among the readings in doubt, although it cannot have had them. Its cursors do not say when it began. It loses nothing, and the manual says so.
+- The longer wait in the overlap tests still shows the listed harm. With the old 2 s, two damaged survivors among five did not go on within 10 s of being forced. Whether a real `accept-loss` so soon after a loss must be repeated was not tried.
+- No program of release 0.6 was run beside these fixes.
