@@ -2070,10 +2070,7 @@ type SubscribeRequest struct {
 	// With resume: the holder still answers for all that it was sent, and fetches
 	// with Replay what was lost on the way. From format level 4 on, that stays
 	// unconfirmed and does not become in doubt.
-	Keeps bool `protobuf:"varint,7,opt,name=keeps,proto3" json:"keeps,omitempty"`
-	// Send so many fewer than 4,096 ahead of the last Confirm, since the holder still has to use that many which
-	// are listed as in doubt. It must be under 4,096. A node of release 0.6 ignores it.
-	Listed        uint32 `protobuf:"varint,70,opt,name=listed,proto3" json:"listed,omitempty"`
+	Keeps         bool `protobuf:"varint,7,opt,name=keeps,proto3" json:"keeps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2155,13 +2152,6 @@ func (x *SubscribeRequest) GetKeeps() bool {
 		return x.Keeps
 	}
 	return false
-}
-
-func (x *SubscribeRequest) GetListed() uint32 {
-	if x != nil {
-		return x.Listed
-	}
-	return 0
 }
 
 type ReplayRequest struct {
@@ -2899,7 +2889,7 @@ const file_feed_proto_rawDesc = "" +
 	"\acursors\x18\x02 \x03(\v2\x12.reweave.v1.CursorR\acursors\x12\x16\n" +
 	"\x06ticket\x18\x03 \x01(\fR\x06ticket\x12(\n" +
 	"\x05began\x18\x04 \x03(\v2\x12.reweave.v1.CursorR\x05began\"\x11\n" +
-	"\x0fConfirmResponse\"\xef\x01\n" +
+	"\x0fConfirmResponse\"\xd7\x01\n" +
 	"\x10SubscribeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12\x12\n" +
@@ -2907,8 +2897,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x06resume\x18\x04 \x03(\v2\x12.reweave.v1.CursorR\x06resume\x12\x1a\n" +
 	"\bstopping\x18\x05 \x01(\bR\bstopping\x12%\n" +
 	"\x0efollows_splits\x18\x06 \x01(\bR\rfollowsSplits\x12\x14\n" +
-	"\x05keeps\x18\a \x01(\bR\x05keeps\x12\x16\n" +
-	"\x06listed\x18F \x01(\rR\x06listed\"{\n" +
+	"\x05keeps\x18\a \x01(\bR\x05keeps\"{\n" +
 	"\rReplayRequest\x12$\n" +
 	"\x04span\x18\x01 \x01(\v2\x10.reweave.v1.SpanR\x04span\x12#\n" +
 	"\rpasses_erased\x18\x02 \x01(\bR\fpassesErased\x12\x1f\n" +

@@ -1759,13 +1759,6 @@ func (m *SubscribeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Listed != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Listed))
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0xb0
-	}
 	if m.Keeps {
 		i--
 		if m.Keeps {
@@ -3047,9 +3040,6 @@ func (m *SubscribeRequest) SizeVT() (n int) {
 	}
 	if m.Keeps {
 		n += 2
-	}
-	if m.Listed != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Listed))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7487,25 +7477,6 @@ func (m *SubscribeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Keeps = bool(v != 0)
-		case 70:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Listed", wireType)
-			}
-			m.Listed = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Listed |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -54,9 +54,6 @@ type SubscribeOptions struct {
 	// KeepDoubts leaves in doubt what a later holder's start has listed, though this one then confirms it.
 	// It is for a destination that drops a reading once the later holder has brought a newer one.
 	KeepDoubts bool
-	// Listed, if set, counts a shard's readings that an earlier Run has left in doubt, and that the handler is still going to use.
-	// The cluster sends that many fewer ahead, so a kill leaves no more than 4,096 unused. It must stay under that.
-	Listed func(shard uint32) int
 }
 
 // Subscription reads under a name whose position the cluster keeps, so that no
@@ -370,13 +367,9 @@ func (s *Subscription) receive(ctx context.Context, l *leg, h *holding, began *a
 			if s.options.KeepDoubts { // until the first batch shows that the shard is still this holder's
 				mayLapse = 0
 			}
-			request := &api.SubscribeRequest{
+			return api.NewFeedClient(ch).Subscribe(ctx, &api.SubscribeRequest{
 				Name: s.name, Holder: h.holder, Resume: []*api.Cursor{{Shard: shard, Offset: s.lapse(h, mayLapse), History: at.history}}, Keeps: true, FollowsSplits: true,
-			}
-			if s.options.Listed != nil {
-				request.Listed = uint32(s.options.Listed(shard))
-			}
-			return api.NewFeedClient(ch).Subscribe(ctx, request)
+			})
 		},
 		take: func(b *api.ReadingBatch) error {
 			first := readingsExtent(b).first()

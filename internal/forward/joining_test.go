@@ -22,7 +22,7 @@ func TestARoundThatFindsALongListOfDoubtsHasItJoinedOnce(t *testing.T) {
 					t.Errorf("it lists up to %d", b.NextOffset)
 				}
 				return nil
-			}, nil, time.Now())
+			}, time.Now())
 			if book.listings.Wait(); len(book.takeListed()) > 0 || !book.underWay() {
 				t.Error("it forgot a reading that is under way")
 			}

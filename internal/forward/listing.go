@@ -25,8 +25,8 @@ type listing struct {
 }
 
 // overdue returns how many of the first batches are to be listed. It follows confirmDelivered.
-func (a *account) overdue(ahead int, now time.Time) (batches int) {
-	if a.listing != nil || len(a.batches) == 0 || now.Sub(a.batches[0].since) < listAfter && a.readings < ahead/4 {
+func (a *account) overdue(now time.Time) (batches int) {
+	if a.listing != nil || len(a.batches) == 0 || now.Sub(a.batches[0].since) < listAfter && a.readings < api.SubscriptionAhead/4 {
 		return 0
 	}
 	for batches < len(a.batches) && !slices.ContainsFunc(a.batches[batches].items, func(p *Item) bool { return p.Fate().underWay() }) {
@@ -35,12 +35,11 @@ func (a *account) overdue(ahead int, now time.Time) (batches int) {
 	return batches
 }
 
-// listOverdue waits for no answer, so that a shard which waits holds up no other. It passes over a shard whose
-// queue has grown in this round, since only a new round has the cluster send fewer ahead for that.
-func (l *tracker) listOverdue(list func(*api.ReadingBatch) error, queued map[uint32]int, now time.Time) {
-	for shard, a := range l.shards {
+// listOverdue waits for no answer, so that a shard which waits holds up no other.
+func (l *tracker) listOverdue(list func(*api.ReadingBatch) error, now time.Time) {
+	for _, a := range l.shards {
 		last, n := a.crowded, 0 // which lists no reading
-		if due := a.overdue(l.ahead(shard), now); due > 0 && queued[shard] <= l.listed[shard] {
+		if due := a.overdue(now); due > 0 {
 			last, n = a.batches[due-1].batch, due
 		}
 		if last != nil && a.listing == nil && !l.cannotList {
@@ -82,5 +81,5 @@ func (s *Subscriber) keepListing(ctx context.Context, book *tracker, now time.Ti
 		s.noteDoubts()
 	}
 	book.confirmDelivered()
-	book.listOverdue(func(b *api.ReadingBatch) error { return s.subscription.Doubt(ctx, b) }, s.queuedByShard(), now)
+	book.listOverdue(func(b *api.ReadingBatch) error { return s.subscription.Doubt(ctx, b) }, now)
 }

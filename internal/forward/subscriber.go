@@ -35,9 +35,6 @@ const (
 	unreadFor, unknownBacklog = time.Second, math.MaxUint64
 )
 
-// MostQueued readings of a shard may be set aside for their turn. They count against what the cluster may send ahead, and leave the rest to the others.
-const MostQueued = api.SubscriptionAhead / 2
-
 // Source is the part of a feed that a forwarder reads, and under what name.
 type Source struct {
 	Client  *client.Client
@@ -104,8 +101,8 @@ type Subscriber struct {
 	Behind func(shard uint32, readings uint64)
 	// Hurry, if set, is told again and again that no shard is read until every reading is answered or set aside.
 	Hurry func()
-	// Queued, if set, counts each shard's readings that are set aside only because they must wait their turn, up to MostQueued. A stop waits for those.
-	Queued func() map[uint32]int
+	// Queued, if set, counts the readings that are set aside only because they must wait their turn. A stop waits for those.
+	Queued func() int
 
 	subscription          *client.Subscription
 	holding               Holding
@@ -118,7 +115,6 @@ type Subscriber struct {
 	withheld              withheld
 	stalls                stalls
 	unlisted              map[uint32][]*Item // left unconfirmed, and not listed until the shard is taken again
-	listed                map[uint32]int     // the queued readings as of this round's start
 	untold                bool               // of the last round's end, in some shard
 	doubtNote, rereadNote rate.Sometimes
 }
@@ -133,8 +129,7 @@ func (s *Subscriber) Run(ctx context.Context) error {
 		return err
 	}
 	// Now, and only once, so that a forwarder whose target comes back does not end one that began later.
-	s.subscription = s.Client.NewSubscription(s.Name, client.SubscribeOptions{Share: s.Share, ManualConfirm: true, KeepDoubts: s.DropsOvertaken,
-		Listed: func(shard uint32) int { return s.listed[shard] }})
+	s.subscription = s.Client.NewSubscription(s.Name, client.SubscribeOptions{Share: s.Share, ManualConfirm: true, KeepDoubts: s.DropsOvertaken})
 	if err := s.subscription.Register(ctx); err != nil {
 		return err
 	}
@@ -194,18 +189,11 @@ func (s *Subscriber) linger(cause error) {
 	}
 }
 
-func (s *Subscriber) queuedByShard() map[uint32]int {
+func (s *Subscriber) queued() int {
 	if s.Queued == nil {
-		return nil
+		return 0
 	}
 	return s.Queued()
-}
-
-func (s *Subscriber) queued() (all int) {
-	for _, readings := range s.queuedByShard() {
-		all += readings
-	}
-	return all
 }
 
 // finishQueue follows the last round, whose end has listed the queued readings. No stream would tell
@@ -237,7 +225,6 @@ func (s *Subscriber) hold(ctx, work context.Context, shards int) error {
 	// here for all that the cluster may send ahead, also once every shard has had two children.
 	received := make(chan *api.ReadingBatch, 3*shards*(api.SubscriptionAhead+1))
 	s.stalls = stalls{time.Now(), map[uint32]stall{}}
-	s.listed = s.queuedByShard()
 	var ended error
 	go func() {
 		defer close(received)
@@ -253,7 +240,6 @@ func (s *Subscriber) hold(ctx, work context.Context, shards int) error {
 		ended = err
 	}()
 	book := newTracker(s.subscription.Confirm, &s.Counts.forwarded)
-	book.listed = s.listed
 	failure := s.relay(ctx, work, book, received)
 	if failure == nil {
 		unsubscribe(client.ErrRunAgain) // unless ctx has ended it

@@ -19,7 +19,6 @@ type tracker struct {
 	confirm    func(*api.ReadingBatch)
 	delivered  *atomic.Uint64
 	shards     map[uint32]*account
-	listed     map[uint32]int // see client.SubscribeOptions
 	listings   sync.WaitGroup
 	cannotList bool // the cluster is below level 6
 }
@@ -43,9 +42,6 @@ type inHand struct {
 func newTracker(confirm func(*api.ReadingBatch), delivered *atomic.Uint64) *tracker {
 	return &tracker{confirm: confirm, delivered: delivered, shards: map[uint32]*account{}}
 }
-
-// ahead is how many unconfirmed readings of a shard the cluster may send.
-func (l *tracker) ahead(shard uint32) int { return api.SubscriptionAhead - l.listed[shard] }
 
 func (l *tracker) add(b *api.ReadingBatch, now time.Time) []*Item {
 	a := l.shards[b.Shard]
@@ -83,7 +79,7 @@ func (l *tracker) confirmDelivered() {
 // backlogAfter returns how many readings follow a batch that has been added. With all in hand
 // that the cluster may send ahead, no further batch would say that more have come.
 func (l *tracker) backlogAfter(b *api.ReadingBatch) uint64 {
-	if l.shards[b.Shard].readings >= l.ahead(b.Shard) {
+	if l.shards[b.Shard].readings >= api.SubscriptionAhead {
 		return unknownBacklog
 	}
 	return b.EndOffset - min(b.EndOffset, b.NextOffset)
@@ -91,7 +87,7 @@ func (l *tracker) backlogAfter(b *api.ReadingBatch) uint64 {
 
 // isBlocked reports whether it is time to subscribe anew. It follows confirmDelivered.
 func (l *tracker) isBlocked(now time.Time) bool {
-	for shard, a := range l.shards {
+	for _, a := range l.shards {
 		if a.listing != nil && (a.listing.failed || now.Sub(a.listing.since) >= blockedFor) {
 			return true
 		} else if a.listing != nil || len(a.batches) == 0 {
@@ -99,7 +95,7 @@ func (l *tracker) isBlocked(now time.Time) bool {
 		}
 		first := a.batches[0]
 		fate := first.items[first.done].Fate()
-		if (fate == Unsure || fate == SetAside) && (a.readings >= l.ahead(shard)/2 || now.Sub(first.since) >= blockedFor) {
+		if (fate == Unsure || fate == SetAside) && (a.readings >= api.SubscriptionAhead/2 || now.Sub(first.since) >= blockedFor) {
 			return true
 		}
 	}

@@ -57,14 +57,12 @@ func TestARoundConfirmsOnlyTheDeliveredAndGivesBackOnlyTheUnsent(t *testing.T) {
 func TestALateReadingHoldsUpConfirmationsForHalfASecondAtMost(t *testing.T) {
 	for _, c := range []struct {
 		answer            error
-		queued            int
 		listed, confirmed int
 		endsRoundAfter    time.Duration
 	}{
-		{nil, 0, 2, 1, time.Hour},
-		{errors.New("it may have been listed"), 0, 0, 0, 0},
-		{status.Error(codes.Unimplemented, "level 5"), 0, 0, 0, blockedFor},
-		{nil, 1, 0, 0, blockedFor},
+		{nil, 2, 1, time.Hour},
+		{errors.New("it may have been listed"), 0, 0, 0},
+		{status.Error(codes.Unimplemented, "level 5"), 0, 0, blockedFor},
 	} {
 		var confirmed int
 		book, began := newTracker(func(*api.ReadingBatch) { confirmed++ }, new(atomic.Uint64)), time.Now()
@@ -77,7 +75,7 @@ func TestALateReadingHoldsUpConfirmationsForHalfASecondAtMost(t *testing.T) {
 				t.Error("it lists a reading that it may yet give back")
 			}
 			return c.answer
-		}, map[uint32]int{0: c.queued}, began.Add(500*time.Millisecond))
+		}, began.Add(500*time.Millisecond))
 		book.listings.Wait()
 		next.SetFate(Delivered)
 		listed := len(book.takeListed())
@@ -92,15 +90,15 @@ func TestALateReadingHoldsUpConfirmationsForHalfASecondAtMost(t *testing.T) {
 	}
 }
 
-func TestAGatewaysQueueHoldsUpConfirmationsForHalfASecondAtMost(t *testing.T) {
+func TestBelowLevelSixADoubtHoldsUpConfirmationsForHalfASecondAtMost(t *testing.T) {
 	book, began := newTracker(func(*api.ReadingBatch) {}, new(atomic.Uint64)), time.Now()
 	items := book.add(&api.ReadingBatch{Readings: []*api.Reading{{}, {Offset: 1}}, NextOffset: 2}, began)
 	items[0].SetFate(SetAside)
 	items[1].SetFate(Delivered)
 	later := began.Add(500 * time.Millisecond)
-	book.listOverdue(func(*api.ReadingBatch) error { return nil }, map[uint32]int{0: 1}, later)
+	book.listOverdue(func(*api.ReadingBatch) error { return status.Error(codes.Unimplemented, "level 5") }, later)
 	book.listings.Wait()
-	knownbug.Expect(t, "queue-holds-up-confirmations", func() error {
+	knownbug.Expect(t, "doubts-hold-up-confirmations", func() error {
 		if len(book.takeListed()) == 0 && !book.isBlocked(later) {
 			return errors.New("a kill would leave the delivered reading in doubt")
 		}
@@ -112,7 +110,7 @@ func TestNothingIsConfirmedThatMayHaveBeenListed(t *testing.T) {
 	book := newTracker(func(*api.ReadingBatch) { t.Error("it would stay in doubt") }, new(atomic.Uint64))
 	item := book.add(&api.ReadingBatch{Readings: []*api.Reading{{}}, NextOffset: 1}, time.Time{})[0]
 	item.SetFate(SetAside)
-	book.listOverdue(func(*api.ReadingBatch) error { return context.Canceled }, nil, time.Now())
+	book.listOverdue(func(*api.ReadingBatch) error { return context.Canceled }, time.Now())
 	book.listings.Wait()
 	item.SetFate(Delivered)
 	if book.takeListed(); len(book.close()[0]) != 1 {

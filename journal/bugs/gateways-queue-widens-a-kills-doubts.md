@@ -13,9 +13,8 @@ The commit before that fix left 1,840, and the next forwarder was owed the rest.
 
 Having the next forwarder send the queue would need a commit before each of its frames, or it would repeat some.
 
-**Fix.** A shard's queue has at most 2,048 readings, and each round asks the cluster to send that many fewer ahead as are then queued (`listed`). So the two together stay within 4,096. The node applies that, and no rule of a shard has changed. A node of 0.6 ignores it, and the bound is then 6,144.
+**Tried and undone.** A shard's queue had at most 2,048 readings, and each round asked the cluster to send that many fewer ahead as were then queued. That kept the bound, but [a gateway beyond its pace then stopped all the others](overloaded-gateway-stalls-forwarding.md), with no kill at all.
 
-**Cost.** A gateway that stays beyond its pace holds up the other gateways sooner: with 12 shards, after 24,576 readings and not 65,536. Until its next round, a shard that began one with a queue is sent as few as 2,048 ahead.
-A station's backlog and the readings of an ignored gateway are listed while they wait, as before, whether or not a kill follows.
+**It is open.** To pass over a reading, a forwarder must list it. Both promises can be kept only if the cluster lists unsent readings apart from those in doubt.
 
-**Tests.** `forward.TestAQueueCountsAgainstWhatAShardMaySendAhead`, `netserver.TestAShardWaitsOnceItsQueueIsFull`, and `TestFinds/gateways-queue-widens-a-kills-doubts`.
+**Script.** `experiments/finds/testdata/edge/gateways-queue-widens-a-kills-doubts`.

@@ -14,7 +14,7 @@ It was not kept. No shard is read while a round ends, which takes several round 
 **Fix.** A new call, `Doubt`, lists a holder's readings before an offset while its stream goes on. After 250 ms the forwarder has it list the batches in which nothing is under way, and settles those readings that have arrived. No shard pauses for that. The script's kill then left 0.1 s in doubt.
 `Confirm` with `began` could have listed them too, but no later holder fences it, and below level 5 it would have confirmed them unlisted.
 
-**What remains.** The round still ends after 5 s instead, below level 6, for a target that discards repeats, and in a shard whose [queue](gateways-queue-widens-a-kills-doubts.md) has grown in this round. That is listed as `queue-holds-up-confirmations`, and `TestAGatewaysQueueHoldsUpConfirmationsForHalfASecondAtMost` is expected to fail.
+**What remains.** The round still ends after 5 s instead, below level 6 and for a target that discards repeats. That is listed as `doubts-hold-up-confirmations`, and `TestBelowLevelSixADoubtHoldsUpConfirmationsForHalfASecondAtMost` is expected to fail.
 
 **Cost.** While readings fall into doubt, their shard takes up to eight more commits a second.
 

@@ -80,9 +80,7 @@ func (d *delivery) dequeue() {
 		}
 	}
 	if d.queued {
-		if s.queued[d.item.Shard]--; s.queued[d.item.Shard] == 0 {
-			delete(s.queued, d.item.Shard)
-		}
+		s.queued--
 	}
 	d.cameLate, d.counted, d.queued = false, false, false
 }
@@ -98,19 +96,19 @@ func (d *delivery) isCrowded() bool {
 	return d.ahead != nil && d.ahead.queued || float64(d.server.heardBy[d.gateway()]-d.server.cameLate[d.gateway()]) > d.server.pusher.GatewayRate*longestTurn.Seconds()
 }
 
-// queue sets aside a reading and those behind it, which a stop then waits for. Beyond forward.MostQueued they hold up their shard, since a kill would leave them unsent.
+// queue sets aside a reading and those behind it, which a stop then waits for.
 func (d *delivery) queue() {
-	for ; d != nil && d.item.Fate() != forward.SetAside && d.server.queued[d.item.Shard] < forward.MostQueued; d = d.behind {
+	for ; d != nil && d.item.Fate() != forward.SetAside; d = d.behind {
 		d.setFate(forward.SetAside)
 		d.queued = true
-		d.server.queued[d.item.Shard]++
+		d.server.queued++
 	}
 }
 
-func (s *Server) countQueued() map[uint32]int {
+func (s *Server) countQueued() int {
 	s.fates.Lock()
 	defer s.fates.Unlock()
-	return maps.Clone(s.queued)
+	return s.queued
 }
 
 // hurry sets aside the readings that await their turn, so that no meter's or gateway's backlog stops all live readings.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/forward"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/station/semtech"
@@ -118,7 +119,7 @@ func TestAGatewaysLongQueueHoldsUpNoShardThatIsCaughtUp(t *testing.T) {
 		s.hurry()
 		return holdUp(ofLive) == 0
 	})
-	if queued := s.countQueued()[live]; queued < readings/2 || queued > readings || holdUp(ofLagging) < readings {
+	if queued := s.countQueued(); queued < readings/2 || queued > readings || holdUp(ofLagging) < readings {
 		t.Errorf("a stop would wait for %d readings, and the shard that is behind waits for %d", queued, holdUp(ofLagging))
 	}
 }
@@ -142,7 +143,7 @@ func TestANewReadingBehindAGatewaysLongQueueIsSetAsideAtOnce(t *testing.T) {
 	awaitFate(t, forward.Delivered, items...)
 	s.fates.Lock()
 	defer s.fates.Unlock()
-	if len(s.heardBy)+len(s.queued)+s.setAside > 0 {
+	if len(s.heardBy)+s.queued+s.setAside > 0 {
 		t.Error("answered readings are still counted")
 	}
 }
@@ -163,22 +164,20 @@ func TestNoLiveReadingIsSetAsideForAServerThatIsDown(t *testing.T) {
 	}
 }
 
-func TestAShardWaitsOnceItsQueueIsFull(t *testing.T) {
+// A reading that is not set aside waits behind its gateway's whole queue, and its shard with it.
+func TestAQueueThatIsLongerThanAShardSendsAheadHoldsUpNoShard(t *testing.T) {
 	t.Parallel()
 	s, _ := start(t, func(c *Config) { c.GatewayRate = 10 })
 	s.behind(0, 0)
 	var items []*forward.Item
-	for n := range uint32(2 * forward.MostQueued) {
+	for n := range uint32(2 * api.SubscriptionAhead) {
 		items = append(items, item(time.Now(), reception(1, n, 1, 0)))
 	}
 	send(t, s, ofSeparateMeters(items)[0])
 	awaitFate(t, forward.Delivered, items[0])
 	send(t, s, items[1:]...)
-	await.Until(t, "the queue to fill", func() bool {
+	await.Until(t, "no reading to hold up the shard", func() bool {
 		s.hurry()
-		return s.countQueued()[0] >= forward.MostQueued
+		return holdUp(items) == 0
 	})
-	if s.hurry(); s.countQueued()[0] > forward.MostQueued || holdUp(items) == 0 {
-		t.Errorf("%d readings are queued, and the shard waits for %d", s.countQueued()[0], holdUp(items))
-	}
 }

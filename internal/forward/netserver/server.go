@@ -53,7 +53,7 @@ type Server struct {
 	cameLate    map[uint64]int       // undelivered readings of each gateway's backlog
 	heardBy     map[uint64]int       // all the undelivered readings of each gateway, unless it is ignored
 	setAside    int                  // readings
-	queued      map[uint32]int       // those of them that a stop waits for, by shard
+	queued      int                  // those of them that a stop waits for
 	stranded    [everywhere]*errands // by where they have been searched for; nil if there is no audit feed to search
 	aged        *errands             // nil if there is no feed to read again
 	counts      *forward.Counts      // nil until Run
@@ -86,7 +86,7 @@ func New(config Config) (*Server, error) {
 		pusher: semtech.NewPusher(semtech.PusherConfig{Address: config.Address, LargeBuffer: config.LargeBuffer, GatewayRate: config.GatewayRate,
 			ResendAfter: resendAfter, ProbeAs: probeGateway, Log: config.Log})}
 	s.settlesLate, s.passages.keepFor, s.longLines, s.cameLate = config.SettleLate, staleAfter, map[meter]bool{}, map[uint64]int{}
-	s.heardBy, s.queued = map[uint64]int{}, map[uint32]int{}
+	s.heardBy = map[uint64]int{}
 	s.staleNote.Interval, s.downNote.Interval, s.ignoredNote.Interval = time.Minute, 10*time.Second, 10*time.Second
 	s.refusedNote.Interval, s.delayedNote.Interval, s.searchNote.Interval = 10*time.Second, time.Minute, time.Minute
 	s.rereadNote.Interval, s.lateNote.Interval, s.rereaders = time.Minute, time.Minute, make(chan struct{}, maxRereaders)
@@ -120,7 +120,7 @@ func (s *Server) Run(ctx context.Context, from forward.Source) error {
 	s.fates.Lock()
 	s.counts = from.Counts
 	s.fates.Unlock()
-	ctx, release := outlastQueue(ctx, s.allQueued)
+	ctx, release := outlastQueue(ctx, s.countQueued)
 	defer release()
 	both, ctx := errgroup.WithContext(ctx)
 	readings := &forward.Subscriber{Source: from, Target: s, DropsOvertaken: true, Behind: s.behind, Hurry: s.hurry, Queued: s.countQueued}

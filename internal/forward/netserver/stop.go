@@ -32,10 +32,3 @@ func outlastQueue(ctx context.Context, queued func() int) (_ context.Context, re
 	})
 	return later, func() { unhook(); end(nil) }
 }
-
-func (s *Server) allQueued() (all int) {
-	for _, readings := range s.countQueued() {
-		all += readings
-	}
-	return all
-}

@@ -40,7 +40,6 @@ type follower struct {
 	// The leader has said that the feed reaches leadersEnd, and perhaps that it ends there.
 	leadersEnd    uint64
 	leadersSealed bool
-	confirmed     uint64          // by its subscription, as of the claim
 	origins       []record.Origin // of the batch that is being filled, if withTypes
 }
 

@@ -29,13 +29,10 @@ func (s *Server) Subscribe(r *api.SubscribeRequest, stream api.Feed_SubscribeSer
 	if r.Holder == 0 || r.Holder > highestHolder(s.cfg.Process.Wall()) {
 		return status.Error(codes.InvalidArgument, "holder must be a number that Register gave")
 	}
-	if r.Listed >= api.SubscriptionAhead {
-		return status.Errorf(codes.InvalidArgument, "listed must be under %d", api.SubscriptionAhead)
-	}
 	if err := s.checkShardCount(len(r.Take) + len(r.Resume)); err != nil {
 		return err
 	}
-	sub := &subscription{name: r.Name, holder: r.Holder, keeps: r.Keeps, listed: uint64(r.Listed), stream: s.cfg.Process.Uint64() | 1, out: s.share(stream)}
+	sub := &subscription{name: r.Name, holder: r.Holder, keeps: r.Keeps, stream: s.cfg.Process.Uint64() | 1, out: s.share(stream)}
 	claims := shardTasks{}
 	for _, number := range r.Take {
 		claims.add(number, sub.claim(nil))
@@ -58,7 +55,6 @@ type subscription struct {
 	name           string
 	holder, stream uint64
 	keeps          bool
-	listed         uint64
 	out            *sharedStream
 }
 
@@ -72,7 +68,7 @@ func (s *subscription) claim(handled *uint64) func(context.Context, *follower) e
 		}); err != nil {
 			return err
 		}
-		f.offset, f.confirmed, f.sieve.withholds = result.Sent, result.Confirmed, true
+		f.offset, f.sieve.withholds = result.Sent, true
 		s.out.takeTurn()
 		defer s.out.turn.Release()
 		return s.out.send(&api.ReadingBatch{
@@ -86,13 +82,6 @@ func (s *subscription) claim(handled *uint64) func(context.Context, *follower) e
 type grant struct {
 	began uint64
 	atomic.Uint64
-	confirmed atomic.Uint64 // as of some answer, so the shard's own is no less
-}
-
-// take reports whether an answer to an advance lets more be sent.
-func (g *grant) take(result *control.Result) bool {
-	g.confirmed.Store(result.Confirmed)
-	return g.raise(result.Sent)
 }
 
 func (g *grant) raise(to uint64) (risen bool) {
@@ -116,7 +105,6 @@ type Rider struct {
 func (s *subscription) serve(ctx context.Context, f *follower) error {
 	granted := &grant{began: f.offset}
 	granted.Store(f.offset)
-	granted.confirmed.Store(f.confirmed)
 	tasks, ctx := loop.WithGroup(ctx, f.server.cfg.Process)
 	if f.Carry != nil {
 		defer f.Carry(&Rider{
@@ -126,7 +114,7 @@ func (s *subscription) serve(ctx context.Context, f *follower) error {
 				}
 				return s.advanceTo(granted.Load()+api.SubscriptionAhead, granted)
 			},
-			Done: func(result *control.Result) { granted.take(result) },
+			Done: func(result *control.Result) { granted.raise(result.Sent) },
 		})()
 	}
 	tasks.Try(func() error { return s.advance(ctx, f, granted) })
@@ -139,9 +127,6 @@ func (s *subscription) isSilent(f *follower) bool {
 }
 
 func (s *subscription) advanceTo(offset uint64, granted *grant) *control.Command {
-	if confirmed := granted.confirmed.Load(); s.listed > 0 && !api.Jumps(confirmed, offset) { // the shard keeps to the whole window by itself
-		offset = min(offset, confirmed+api.SubscriptionAhead-s.listed)
-	}
 	return &control.Command{Op: &control.Command_Advance{Advance: &control.Advance{Name: s.name, Holder: s.holder, Stream: s.stream, To: offset, Began: granted.began}}}
 }
 
@@ -169,7 +154,7 @@ func (s *subscription) advance(ctx context.Context, f *follower, granted *grant)
 			return err
 		}
 		pause = min(2*pause+least, stalled)
-		if granted.take(result) || result.Sent >= end {
+		if granted.raise(result.Sent) || result.Sent >= end {
 			pause = 0
 			beat.sound() // for pump
 		}

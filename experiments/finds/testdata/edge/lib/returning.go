@@ -19,6 +19,7 @@ func init() {
 			r.firewall()
 		})
 	}
+	scenarios["overloaded-gateway-stalls-forwarding"] = overloaded
 	// The server ignores one gateway for 80 s, and then answers it. In the control it goes on ignoring it.
 	scenarios["registered-gateway-stalls-forwarding"] = func(r *rig) (bool, string) {
 		return r.returning(setting("RATE", 30), func(one *agent, ns *lns) {
@@ -66,4 +67,32 @@ func (r *rig) returning(rate int, trouble func(*agent, *lns)) (bool, string) {
 		}
 	}
 	return worst > 2*time.Second, fmt.Sprintf("of the other gateways' %d readings, %d took over 1 s to reach the server, and the slowest %.1f s; %d are in doubt", len(all), slow, worst.Seconds(), doubted)
+}
+
+// One gateway hears four times its pace for 30 s, and another's readings are timed. In the control it stays within its pace.
+func overloaded(r *rig) (bool, string) {
+	r.cluster(3, 3)
+	meters := r.addMeters(16000, frame.Full, 40)
+	ns := r.lns()
+	quiet, busy := r.agent(1, ns.address).start().connected().gateways[0], r.agent(2, ns.address).start().connected().gateways[0]
+	r.forwarder(1, ns.address).await("forwarding")
+	var all []*heard
+	stop := paced(10, func(i int) {
+		all = append(all, meters[i].clean())
+		quiet.push(all[i])
+	})
+	rate := 400
+	if control {
+		rate = 80
+	}
+	calm := paced(rate, func(i int) { busy.push(meters[2000+i].clean()) })
+	time.Sleep(30 * time.Second)
+	calm()
+	stop()
+	time.Sleep(10 * time.Second)
+	late := slices.DeleteFunc(slices.Clone(all), func(h *heard) bool {
+		came := ns.arrivals(h.key)
+		return len(came) > 0 && came[0].at.Sub(h.at) < 10*time.Second
+	})
+	return len(late) > 0, fmt.Sprintf("of the other gateway's %d readings, %d took over 10 s to reach the server", len(all), len(late))
 }
