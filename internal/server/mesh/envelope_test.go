@@ -133,20 +133,25 @@ func TestAnEnclosedMessageNeverWaitsLong(t *testing.T) {
 	}
 }
 
+// The peer falls silent at each pulse between two pings, since at one of them the usual ping tells it in time.
 func TestAPeerIsToldAtTheNextPulseThatItIsLost(t *testing.T) {
 	const pulse = 10 * time.Millisecond
-	m, pass := tapped()
-	pass(timing.Ping / 2)
-	l := m.link(2)
-	_, _ = arrivals{bytes.NewReader([]byte{0}), l}.Read(make([]byte, 1))
-	for range timing.Alive / pulse {
-		if !l.toldHeard.Load() {
-			t.Fatalf("it was told after %v", l.since(&l.heard))
+	for lastHeard := pulse; lastHeard <= timing.Ping; lastHeard += pulse {
+		m, pass := tapped()
+		pass(lastHeard)
+		l := m.link(2)
+		_, _ = arrivals{bytes.NewReader([]byte{0}), l}.Read(make([]byte, 1))
+		var writes [][]Kind // since the pulse before, as the link's own timer may come first
+		for range timing.Alive / pulse {
+			if !l.toldHeard.Load() {
+				t.Fatalf("last heard at %v, it was told after %v", lastHeard, l.since(&l.heard))
+			}
+			pass(0)
+			writes = pass(pulse)
+			m.Seal(pulse, true)
 		}
-		pass(pulse)
-		m.Seal(pulse, true)
-	}
-	if writes := pass(0); l.toldHeard.Load() || len(writes) != 1 {
-		t.Errorf("it has not been told after %v: %v", l.since(&l.heard), writes)
+		if writes = append(writes, pass(0)...); l.toldHeard.Load() || len(writes) != 1 {
+			t.Errorf("last heard at %v, it has not been told after %v: %v", lastHeard, l.since(&l.heard), writes)
+		}
 	}
 }
