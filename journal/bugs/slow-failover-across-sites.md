@@ -36,7 +36,7 @@ With the empty probes, 14 returns of a parted site took at most 1,033 ms. The 2,
 A station had moved to a node that had just restarted. That node's links were full of what it had missed, so it heard of the new leaders late, and its reports then met the second election.
 A returning node now leaves stations to the others until it has caught up, for up to 2 s. The 24 returns of a site without power that followed took at most 1,558 ms, and their failovers 1,636 ms, mostly beside the simulations on the same cores. That is too few to show that so rare a case is gone.
 
-With that change, seed 4 of `TestAColdSessionDeliversItsBacklogWhateverBecomesOfItsShard` leapt a week in the middle of two handovers, and its sessions never went cold. The test now lets the handovers end before its last leaps, and checks what it did.
+With that change, seed 4 of `TestAColdSessionDeliversItsBacklogWhateverBecomesOfItsShard` leapt a week just before two handovers, and its sessions never went cold. [The test was wrong](../runs/check-of-a-returning-node-0.7.md), and now waits for the usual leaders before each leap.
 
 ## Why it is safe
 

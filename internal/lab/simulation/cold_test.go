@@ -14,6 +14,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/long"
 	"fernmoor.example/reweave/internal/loop"
@@ -55,10 +56,25 @@ func (c *cluster) sendHeld(s *sleeper, tx *transmission) {
 	station.waiting[len(station.waiting)-1].heardAt -= c.calendar() - s.heardOn
 }
 
-// goCold passes a grace, and then the time for which a row stays.
+// usualLeadersLead says that no shard is being handed over, or is about to be.
+func (c *cluster) usualLeadersLead() bool {
+	top := c.topology()
+	live := topology.LiveShards(top)
+	for group, p := range topology.Groups(top) {
+		leads := func(r *api.ReplicaStatus) bool { return int(r.Group) == group && r.Leader == p.Nodes[0] && r.Ready }
+		if slices.Contains(live, p) && !slices.ContainsFunc(c.statusOf(c.machine(p.Nodes[0])).GetReplicas(), leads) {
+			return false
+		}
+	}
+	return true
+}
+
+// goCold passes a grace, and then the time for which a row stays. A shard's clock counts a leap only if its leader stays to
+// log it: a successor counts from the last entry's arrival, so that clock stands still through a leap that overtakes the entry.
 func (c *cluster) goCold() {
 	for _, d := range []time.Duration{graceFor + time.Hour, rowLasts + time.Hour} {
 		for before := c.leapt; c.leapt == before; {
+			c.await("the usual leaders", patience, c.usualLeadersLead)
 			c.leap(d)
 		}
 		c.wait(3 * time.Second)
@@ -150,7 +166,6 @@ func TestAColdSessionDeliversItsBacklogWhateverBecomesOfItsShard(t *testing.T) {
 				return !slices.ContainsFunc(sleepers, func(s *sleeper) bool { return c.readingsOf(s.eui) < round+2 })
 			})
 		}
-		c.wait(2 * time.Second) // for the leaders to be shared out: a leap in the middle of a handover may not reach the shard's clock
 		c.goCold()
 		stored := func(m *machine, what func(*sleeper) []byte) bool {
 			return slices.ContainsFunc(sleepers, func(s *sleeper) bool { return bytes.Contains(coldFiles(m), what(s)) })
