@@ -24,6 +24,9 @@ The runs in a row differ in seed, queue, packet size or TCP's congestion control
 In the simulation, at 2 Mbit/s and 300 transmissions a second, 8 of 9 runs with a wiped node had late verdicts, of up to 20.9 s. With its disk kept, none of 6 had, and the slowest took 6.7 s.
 The sound nodes were sent 15 to 22 MB of reports in 56 s, against 2.2 to 2.6 MB. With no failure but three times the load, one run of four was late too.
 
+**No rebuild is needed.** A model that checked 0.7 traced the late verdicts of `TestVerdictsOutlastARestartOverThinLinks`, where the node keeps its disk. They came in 3 of 23 seeds, and in 2 of 30 with the restart left out.
+In seed 4, replication rose from about 330 to 800 KB in 2 s, when the three links together carry 1,500 KB. Reports passed between nodes then rose from 65 KB to 500 to 1,250 KB, and stayed there, with 1 to 2 MB queued at two nodes. Those are steps 2 to 4. What caused that first burst was not traced.
+
 **Tried.** Neither change mends it, so neither was kept. Each would also act on nodes that are only short of CPU, and that cost was not measured.
 
 | option | simulated runs with late verdicts | real ones |
@@ -37,4 +40,5 @@ The sound nodes were sent 15 to 22 MB of reports in 56 s, against 2.2 to 2.6 MB.
 
 A round trip tells of a burst only once it is queued. A fix probably needs three things: a window in bytes for each link's requests, commits that overtake those, and snapshots that take only what is left. That is not built.
 
-**Tests.** `TestVerdictsOutlastARebuildOverThinLinks` is expected to fail. `TestVerdictsOutlastARestartOverThinLinks` is its control.
+**Tests.** `TestVerdictsOutlastARebuildOverThinLinks` is expected to fail. So is `TestVerdictsOutlastARestartOverBusyThinLinks`, which has 450 transmissions a second and showed the bug in 5 of 8 seeds.
+`TestVerdictsOutlastARestartOverThinLinks` has 300, and passes in about nine seeds of ten.

@@ -11,8 +11,8 @@ import (
 	"fernmoor.example/reweave/internal/lab/long"
 )
 
-// returnOverThinLinks kills a node and has it start again, on links that two nodes' load nearly fills.
-func (c *cluster) returnOverThinLinks(start func(*machine)) error {
+// returnOverThinLinks kills a node and has it start again, on links that two nodes' load nearly fills at a rate of 300.
+func (c *cluster) returnOverThinLinks(rate float64, start func(*machine)) error {
 	c.nodes, c.shards, c.damaged, c.fleetSize = 3, 6, 0.5, 20_000
 	c.diskBytes, c.logSizedFor, c.waitingBytes = 1<<30, 8<<20, 64<<20
 	c.usualSync, c.latency, c.compareEvery = 2*ms, ms, 1<<20
@@ -21,7 +21,7 @@ func (c *cluster) returnOverThinLinks(start func(*machine)) error {
 			c.registerSilent(call)
 		}
 		c.wait(15 * time.Second)
-		c.rate = 300
+		c.rate = rate
 		c.throttle(2)
 		c.wait(8 * time.Second)
 		c.machine(2).kill()
@@ -32,9 +32,10 @@ func (c *cluster) returnOverThinLinks(start func(*machine)) error {
 	})
 }
 
+// About one seed in ten shows full-link-delays-commits, with or without the restart.
 func TestVerdictsOutlastARestartOverThinLinks(t *testing.T) {
 	long.Skip(t)
-	forSeeds(t, *seeds/100, func(c *cluster) error { return c.returnOverThinLinks((*machine).start) })
+	forSeeds(t, *seeds/100, func(c *cluster) error { return c.returnOverThinLinks(300, (*machine).start) })
 }
 
 // requireOnlyLateness takes the error of a run that is expected to miss some deadlines, so that it hides nothing else.
@@ -65,6 +66,21 @@ func (c *cluster) someLateVerdicts(t *testing.T, err error) error {
 	return harm
 }
 
+// Over half of the runs show it.
+func TestVerdictsOutlastARestartOverBusyThinLinks(t *testing.T) {
+	long.Skip(t)
+	t.Parallel()
+	knownbug.Expect(t, "full-link-delays-commits", func() error {
+		for seed := range uint64(16) {
+			c := newCluster(1 + seed)
+			if late := c.someLateVerdicts(t, c.returnOverThinLinks(450, (*machine).start)); late != nil {
+				return fmt.Errorf("seed %d: %w", 1+seed, late)
+			}
+		}
+		return nil
+	})
+}
+
 // Nearly every run shows it.
 func TestVerdictsOutlastARebuildOverThinLinks(t *testing.T) {
 	long.Skip(t)
@@ -72,7 +88,7 @@ func TestVerdictsOutlastARebuildOverThinLinks(t *testing.T) {
 	knownbug.Expect(t, "full-link-delays-commits", func() error {
 		for seed := range uint64(10) {
 			c := newCluster(seed)
-			err := c.returnOverThinLinks((*machine).startEmpty)
+			err := c.returnOverThinLinks(300, (*machine).startEmpty)
 			if err == nil {
 				continue
 			}
