@@ -19,6 +19,6 @@ A shard that is shut after an accepted loss declines candidates too (internal/se
 **Fix.** Each node judges whether its search is *hampered* (internal/server/routing/hampered.go). It is if a shard is shut, or if for `timing.Unanswered`, 2.5 s, a shard has had no leader or a candidate, referral or stray no answer. It also is while the ways to the other nodes keep changing.
 Its leaders then write `NoteSpoilt`, which is in time, since a copy is held for 4 s. No format changes. Waiting for the candidate to fail would not do: that takes 8 s, and may happen on another node.
 
-**What is left.** A failover makes no pass owed, on purpose. So a gatherer that dies still takes along any stray that is not sent again, which a node that is short of CPU does not do.
+**What is left.** A failover makes no pass owed, on purpose, unless a node is too busy to send its strays again: see [busy-failover-loses-repairs](busy-failover-loses-repairs.md).
 
 **Tests.** `TestRepairsOutlastAShardThatWaits` and `TestAFailoverMakesNoSecondPassOwed` in the simulation, and `TestOnlyMoreThanAFailoverHampersTheSearch`. The script now gets 400 of 400.

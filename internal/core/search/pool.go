@@ -142,6 +142,7 @@ type Pool struct {
 	index         index
 	schedule      schedule
 	strays, mixed queue
+	unfollowed    unfollowed
 	lessons       lessons
 	passedOn      passedOn
 }

@@ -44,6 +44,7 @@ type rig struct {
 	cost     map[string]time.Duration
 	predicts atomic.Bool
 	level    atomic.Uint32 // an admit.Level
+	reroutes atomic.Uint32
 	// large says that each pool knows only some shards, and advertised counts the copies that they have asked about.
 	large      atomic.Bool
 	advertised atomic.Int32
@@ -129,7 +130,7 @@ func (r *rig) config(node uint32) search.Config {
 		Format: format, Shards: shardmap.Even(shards).Fixed, Node: node + 1, Workers: 1, Try: r.try, Resolve: r.resolve, Refer: r.refer, Level: func() admit.Level { return admit.Level(r.level.Load()) },
 		Seek: func(*control.Stray) bool { return false }, Predicts: r.predicts.Load, SeekElsewhere: func(*control.Stray) {},
 		Lengths: func() frame.Lengths { return *r.lengths.Load() }, Arrivals: r.arrivals,
-		Partial: r.large.Load, Advertise: func(*control.Stray) { r.advertised.Add(1) },
+		Reroutes: r.reroutes.Load, Partial: r.large.Load, Advertise: func(*control.Stray) { r.advertised.Add(1) },
 		Gatherer: func(uint64) (to uint32) {
 			r.locked(func() { to = r.gatherer + 1 })
 			return to

@@ -58,6 +58,29 @@ func TestStraysFollowTheirGatherer(t *testing.T) {
 	})
 }
 
+func TestAPoolSaysWhenItsStraysDoNotFollowTheirGatherer(t *testing.T) {
+	run(t, func(t *testing.T, r *rig) {
+		for _, c := range []struct {
+			level admit.Level
+			after time.Duration
+			want  bool
+		}{{admit.Calm, 2 * time.Second, false}, {admit.Batch, 2 * time.Second, true}, {admit.Batch, 2 * timing.Hold, false}} {
+			r.setLevel(c.level)
+			r.hear(1, r.garble(r.send(frame.Lean), 10, 10+hopeless))
+			r.wait(c.after)
+			missed := func() bool { return slices.ContainsFunc(r.pools[:], (*search.Pool).MissedStrays) }
+			if missed() {
+				t.Errorf("%+v: a stray is missed before any way has changed", c)
+			}
+			r.reroutes.Add(1)
+			if r.wait(timing.ShardTick); missed() != c.want {
+				t.Errorf("%+v: a stray is missed: %v", c, !c.want)
+			}
+			r.wait(timing.Hold)
+		}
+	})
+}
+
 func TestARetransmissionCombinesWithACopyThatWasGivenUp(t *testing.T) {
 	run(t, func(t *testing.T, r *rig) {
 		sent := r.send(frame.Lean)

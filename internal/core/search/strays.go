@@ -1,6 +1,7 @@
 package search
 
 import (
+	"sync/atomic"
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
@@ -47,13 +48,16 @@ func CopyOf(from uint32, stray *control.Stray, r record.Report, referred []infer
 	return &Copy{Shard: int(stray.Shard), Number: stray.Held, Report: r, Origin: from, Age: age, Referred: referred}
 }
 
+func (p *Pool) reroutes() uint32 {
+	if p.cfg.Reroutes == nil {
+		return 0
+	}
+	return p.cfg.Reroutes()
+}
+
 // sendStray sends a copy to its gatherer, unless that has it already.
 func (p *Pool) sendStray(c *Copy) {
-	var reroutes uint32
-	if p.cfg.Reroutes != nil {
-		reroutes = p.cfg.Reroutes()
-	}
-	to := p.cfg.Gatherer(channelOf(c.Report))
+	reroutes, to := p.reroutes(), p.cfg.Gatherer(channelOf(c.Report))
 	if to != p.cfg.Node && (to != c.sentTo || reroutes != c.sentAfter) {
 		p.cfg.SendStray(to, p.stray(c))
 	}
@@ -70,10 +74,29 @@ func (p *Pool) sendEarly(g *group) {
 	}
 }
 
+// unfollowed is about the strays that a pool which is short of CPU will not send again. Only missedUntil is for other goroutines.
+type unfollowed struct {
+	heldUntil   time.Duration
+	reroutes    uint32
+	missedUntil atomic.Int64 // a time.Duration
+}
+
+func (u *unfollowed) look(now time.Duration, reroutes uint32) {
+	const leadersSee = time.Second // though some tick late
+	if reroutes != u.reroutes && now < u.heldUntil {
+		u.missedUntil.Store(int64(now + leadersSee))
+	}
+	u.reroutes = reroutes
+}
+
+// MissedStrays reports whether the ways to the gatherers have just changed, and some held copies will not follow.
+func (p *Pool) MissedStrays() bool { return p.now() < time.Duration(p.unfollowed.missedUntil.Load()) }
+
 // sendStrays sends the copies that have stayed unexplained, and again if their
 // gatherer or the way to it changes while they are held. A pool that is short of CPU looks only once.
 // One that is behind waits as long here, or it would send every copy unsearched.
 func (p *Pool) sendStrays(now time.Duration) {
+	p.unfollowed.look(now, p.reroutes())
 	for c := range p.strays.due(now-p.Wait(), &p.index) {
 		switch {
 		case p.settled(c) || now-c.arrived > timing.Hold:
@@ -85,8 +108,8 @@ func (p *Pool) sendStrays(now time.Duration) {
 				p.cfg.SeekElsewhere(p.stray(c))
 			}
 			p.sendStray(c)
-			if p.calm() && !c.foreign() {
-				p.strays.push(now+patience, c)
+			if !c.foreign() && (!p.calm() || !p.strays.push(now+patience, c)) {
+				p.unfollowed.heldUntil = max(p.unfollowed.heldUntil, c.arrived+timing.Hold)
 			}
 		}
 	}

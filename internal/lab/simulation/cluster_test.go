@@ -91,6 +91,9 @@ type shape struct {
 	recentBytes, waitingBytes int
 	sweeping                  leader.Sweeping
 	limits                    shard.Limits
+	// coresFill has every node measure its cores, which are full from fullFrom on for fullFor, and otherwise idle.
+	coresFill         bool
+	fullFrom, fullFor time.Duration
 }
 
 // cluster is one run.

@@ -68,6 +68,30 @@ func TestASecondPassWaitsForShutShards(t *testing.T) {
 	})
 }
 
+// A node whose cores are full sends each stray only once.
+func TestRepairsOutlastAFailoverAmongBusyNodes(t *testing.T) {
+	scenario(t, 100, func(s *shape) {
+		quietUndamagedFleet(s)
+		s.nodes, s.size, s.shards, s.deadAfter, s.coresFill = 5, 3, 10, time.Hour, true
+	}, func(c *cluster) {
+		k := c.newSecondChance(sim.AddrPrefix)
+		k.importKeys()
+		c.wait(15 * time.Second) // for the keys' own pass and sweep
+		k.awaitReadings(0)
+		c.fullFrom, c.fullFor = c.Now(), 20*time.Second
+		c.wait(10 * time.Second)
+		for _, tx := range k.sent {
+			early, late := k.halves(tx, lacksLateAddress)
+			k.hear(0, tx, early, 0)
+			k.hear(1, tx, late, 2*time.Second)
+		}
+		c.wait(time.Second)
+		c.takeDown(c.anyMachine())
+		c.wait(10 * time.Second)
+		k.awaitReadings(len(k.sent))
+	})
+}
+
 func TestAFailoverMakesNoSecondPassOwed(t *testing.T) {
 	withPairs(t, func(k *secondChance, hear func(time.Duration)) {
 		hear(0)

@@ -194,6 +194,9 @@ func (m *machine) start() {
 		StorageKeys: m.storageKeys,
 		FS:          m.disk.Mount(l), Process: l, Network: l, Marks: l, Logger: slog.New(lifeLog{life: l}),
 	}
+	if c.coresFill {
+		cfg.CPUTime = func() time.Duration { return time.Duration(cfg.Cores) * min(c.Now()-c.fullFrom, c.fullFor) }
+	}
 	l.Go(func() {
 		err := l.run(ctx, cfg)
 		if l.gone {
