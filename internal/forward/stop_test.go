@@ -62,7 +62,8 @@ func (c *cluster) stopWithQueue(readings uint32, meanwhile func()) *queue {
 		meanwhile()
 	})
 	source := forward.Source{Client: c.admin, Name: consumerName + "/queue", Log: slog.New(slog.NewTextHandler(&target.log, nil)), Counts: new(forward.Counts)}
-	check((&forward.Subscriber{Source: source, Target: target, DropsOvertaken: true, Hurry: stop, Queued: func() int {
+	// With Repeats it lists nothing within the round, which must therefore end, as below level 6.
+	check((&forward.Subscriber{Source: source, Target: target, Repeats: true, DropsOvertaken: true, Hurry: stop, Queued: func() int {
 		once()
 		return target.advance()
 	}}).Run(ctx))

@@ -24,7 +24,7 @@ Five copies of `TestOneIgnoredGatewayHoldsUpNoOther` and two of `TestMQTTCatches
 | `psql` twice restored a dump into a copy of one image, while the forwarder ran. Then the owner dropped the trigger, and restarted the database. | The trigger saw every reading, and the forwarder went on after the restart. Without the fix it saw 500 of 1,500. |
 | Eight scripts about the network server's forwarder that must pass ran after the limit was undone. | All passed. |
 
-The rewritten cases in `limits_test.go`, `tracker_test.go` and `unreadable_test.go` are as strict as before, by reading. The stub in `stop_test.go` is back to what it was.
+The rewritten cases in `limits_test.go`, `tracker_test.go` and `unreadable_test.go` are as strict as before, by reading. The stub in `stop_test.go` is back to what it was, but sets `Repeats`, since only that still makes its round end at level 6.
 
 ## Not checked
 
