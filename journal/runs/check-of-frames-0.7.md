@@ -16,7 +16,7 @@ A model that wrote none of them checked 0e154fec, ce58a977, 17bd9e5b, 82d782ae, 
 - Five real nodes took 1,534 readings while one, two and four were paused for 12 to 14 s, and two were killed. None was lost, or dated over 0.12 s off.
 - Both sweeps of the simulation passed with `-first 91001 -seeds 40`, and after these fixes with `-first 92001 -seeds 20`.
 - By reading, each changed rule of a shard is behind level 6. The new renewals use a step that level 5 has.
-- `experiments/shardlogs/run.sh` replayed 3,193 logs of release 0.6's leaders to the same bytes.
+- `experiments/shardlogs/run.sh` replayed 3,193 logs of release 0.6's leaders to the same bytes. Of this tree's 27,887, one differed. A test's rig had relayed an erasure's keys below level 6, which the registry never does, and that log agreed without them. The rig now does as the registry does, but the script was not run again.
 - On the rig, a restored shard that was shut for up to 20 days delivered its witnessed readings, also of a session that its backup lacked. A renewed guess went after its meter's erasure.
 
 These are single runs of one shard with uncorrected wrong keys, without fb04bcd4's renewals and with them. In each, 50 sound meters' first frames then came within a minute.
@@ -37,4 +37,4 @@ So renewals spend more of the bucket, through its usual charges.
 - A forwarder's `restoreGaps` counts an earlier restore's two days from its start, and the shards now count from the opening. That matters only after a second restore, for a store that the first did not read.
 - A guessed frame of a device that was once erased, has returned and is now disabled is not renewed.
 
-`TestUpgrade` with release 0.6 did not finish in the time that was left.
+`TestUpgrade` with release 0.6 was stopped unfinished on a busy machine, so no cluster of both releases was checked.
