@@ -10,7 +10,7 @@
 
 A change that falls within the backup is worse. The topology is copied first, so it lacks the new length, which the later shards' sessions have. In one run, `meters export` then showed the right length for 21 meters, but the cluster did not take that length, also after an import with no settings. Another `meters set` mended it.
 
-**Fix.** The manual and the printed steps have `meters set` repeated, from when the backup began. The restored cluster cannot know of a change that only the lost one had. They also have a meter's return repeated in its place among its removals, since the same tester found that removals first, and imports afterwards, lose the readings in between.
+**Fix.** The manual and the printed steps have `meters set` repeated, from when the backup began. The restored cluster cannot know of a change that only the lost one had. They also have a meter's return repeated in its place among its removals, since the same tester found that removals first, and imports afterwards, lose the readings in between. A checker then [corrected those steps](repeated-set-shuts-out-readings.md).
 
 **What remains.** The admin log still names only 16 meters of a call, and a length that is added during a backup still needs that repeat.
 

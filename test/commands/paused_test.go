@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -34,7 +33,7 @@ func TestTailStopsAtItsLastLineThoughItsPipesReaderHasPaused(t *testing.T) {
 	})
 	stop()
 	await.Until(s, "tail to end", func() bool { return len(ended) > 0 })
-	if err := <-ended; !strings.Contains(fmt.Sprint(err), "interrupted") {
+	if err := <-ended; fmt.Sprint(err) != "interrupted, so the output may be incomplete" {
 		t.Errorf("a run that has printed only a part ended with %v", err)
 	}
 	s.check(writer.Close())

@@ -105,7 +105,7 @@ func TestARestoredClusterDecryptsNothingWithAKeyThatHasChangedSinceItsBackup(t *
 	}
 	s.refused("status", "0 of 6 shards take reports")
 	s.refused("status --json", `"kind":"recovering","state":"unavailable"`)
-	s.refused("status --json", "Repeat each `reweave meters set`")
+	s.refused("status --json", "in their order, repeat each import and `reweave meters set`")
 	await.Until(s, "the log's reminder", func() bool {
 		return strings.Contains(string(must(os.ReadFile(nodes[0].Log))), "the cluster waits for its operator")
 	})

@@ -27,9 +27,9 @@ func RecoverySteps(top *api.Topology) (steps []string) {
 		dated = ", each with its time in --at"
 	}
 	steps = append(steps,
-		"Repeat the removals and erasures of meters that the admin log lists"+dated+". If a meter came back between two of them, repeat that import in its place. "+
-			"Then import your whole list of meters, or restart sync and let it finish a round.",
-		"Repeat each `reweave meters set` that it may have lost, unless your list or sync's rules give those settings.",
+		"Repeat the removals and erasures of meters that the admin log lists"+dated+". Among them, in their order, repeat each import and `reweave meters set` that it may have lost. "+
+			"Give a meter's former lengths in --other-formats, since stations may still have such frames.",
+		"Import your whole list of meters, or restart sync and let it finish a round.",
 		"Start every consumer, or run `reweave consumers register` for it.",
 		"Run `reweave cluster recovered`. If the spools would fill before the meters are in, add --force.")
 	for i, step := range steps {
