@@ -50,7 +50,7 @@ Running the suite on a badly crowded machine showed four more tests that could f
 |---|---|---|
 | `TestASchedulerThatOutlivesItsClusterDoesNotKeepThePlace` | The old scheduler rightly stored the restored cluster's first backup before the test began to wait for one. | It waits for any backup after the lost cluster's. |
 | `TestRefusalsHoldBackWhatTheyName` | It gave a real socket one real second. | It runs on the fake clock, and fails for each of three planted bugs. |
-| `TestClientsTrustNoRemovedNode` | By reading, the sound node took over 1 s for its opinion. So the removed one was asked for a ticket, which its mock could not give. | The mock gives one, and must still get no keys. |
+| `TestClientsTrustNoRemovedNode` | By reading, the sound node took over 1 s for its opinion. So the removed one was asked for a ticket, which its mock could not give. | The mock gives one, and must still get no keys. Its first was empty, which no node's is, and a starved run then failed with "the call has no ticket". It now gives one that the cluster issued before the removal. |
 | `TestASplitIsRefusedWhileItWouldDoHarm` | `status` took a busy node for down. | That was the product's fault, and such a node now gets 4 s. |
 
 ## A slow disk beside a crash

@@ -25,6 +25,7 @@ type formerNode struct {
 	api.UnimplementedStationServer
 	api.UnimplementedFeedServer
 	topology  *api.Topology
+	ticket    *api.Ticket // from before its removal
 	entrusted atomic.Int64
 }
 
@@ -34,7 +35,7 @@ func (f *formerNode) GetTopology(context.Context, *api.GetTopologyRequest) (*api
 
 // GetTicket may be asked of it while the other node is slow to give its opinion. That entrusts it with nothing.
 func (f *formerNode) GetTicket(context.Context, *api.GetTicketRequest) (*api.Ticket, error) {
-	return &api.Ticket{}, nil
+	return f.ticket, nil
 }
 
 func (f *formerNode) PutMeters(context.Context, *api.PutMetersRequest) (*api.PutMetersResponse, error) {
@@ -61,7 +62,8 @@ func (f *formerNode) Offer(stream api.Station_OfferServer) error {
 func TestClientsTrustNoRemovedNode(t *testing.T) {
 	s := newSiteOf(t, 4)
 	admin := s.client(s.Admin)
-	former := &formerNode{topology: must(admin.Topology(s.ctx))}
+	ticket := must(api.NewAdminClient(s.dial(s.Admin.ClientTLS())).GetTicket(s.ctx, &api.GetTicketRequest{}))
+	former := &formerNode{topology: must(admin.Topology(s.ctx)), ticket: ticket}
 	old := must(pki.LoadCredential(s.Dir.NodeCredential(4)))
 	// This station is idle throughout, and must be told all the same.
 	early := must(must(pki.LoadAuthority(s.Dir.Authority())).Issue(pki.StationIdentity(99), []string{s.Node(1).Address}, pki.DefaultValidity))
