@@ -65,12 +65,11 @@ func TestMQTTClearsABacklogAtAPaceThatLosesNothing(t *testing.T) {
 	await.Until(t, "each reading once", func() bool { return c.unconfirmed("mqtt") == 0 && received.Load() == int64(sent) })
 }
 
-// This shows that the command's pace follows a real cluster. TestAPaceCatchesUpWithAnyLiveTraffic has the higher rates, which a busy machine cannot carry.
 func TestMQTTCatchesUpWithLiveTrafficAboveItsLeastPace(t *testing.T) {
-	c, broker := startCluster(t), startMosquitto(t, "max_inflight_messages 256") // with 20, the scheduler's delays set the rate
+	c, broker := startCluster(t), startMosquitto(t)
 	received := broker.subscribe(t)
 	c.reweave("consumers", "register", consumerName+"/mqtt")
-	stop := c.load(10_000, 3000)
+	stop := c.load(10_000, 6000)
 	await.Until(t, "a backlog", func() bool { return c.acked.Load() > 6000 })
 	c.forward("mqtt", broker.url())
 	await.Until(t, "the forwarder to catch up", func() bool { return int(c.acked.Load())-len(received()) < 1000 })

@@ -10,7 +10,7 @@ A model that wrote none of them checked 6fa99bc4, 54d8db9c, c937efa7, 285ce3ba, 
 
 ## Two tests that failed by chance
 
-Five copies of `TestOneIgnoredGatewayHoldsUpNoOther` and two of `TestMQTTCatchesUpWithLiveTrafficAboveItsLeastPace` ran at once on the four cores. All seven failed, and all seven passed once the tests were changed. Nobody else has checked those changes.
+Five copies of `TestOneIgnoredGatewayHoldsUpNoOther` and two of `TestMQTTCatchesUpWithLiveTrafficAboveItsLeastPace` ran at once on the four cores. All seven failed, and all seven passed once the tests were changed. A second model then read those changes. The gateway's test asserts the same, and stays. The MQTT test no longer showed 6,000 a second through a broker with its defaults, so it has its old load again, and needs cores of its own.
 
 - The first had one meter send 1,000 readings a second until the server had 8,192. A meter's readings go one by one, at about 400 a second there, so a slower machine got more work. Two runs also timed out on the stations' acknowledgements, probably since their reports passed each other by many counters. The load now keeps within 100 of its acknowledgements, and ends at 12,288 readings. The assertions are the same, and it fails if an ignored gateway's readings are not set aside.
 - The second needed the machine to carry over 6,000 readings a second through Mosquitto's window of 20. It now has 3,000 a second, which is still above the least pace, and a window of 256. The new `TestAPaceCatchesUpWithAnyLiveTraffic` has 6,000 and 100,000 a second on a fake clock. Both fail if the pace does not follow the traffic.
