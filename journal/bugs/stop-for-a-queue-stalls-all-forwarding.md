@@ -13,6 +13,8 @@ Another gateway's live readings waited for up to 33 s, and about 350 of them wer
 
 **Fix.** After the signal the forwarder goes on as usual for as long as its queue shrinks, and only then begins to stop (`netserver.outlastQueue`). To let the standby take over at once was rejected: either the queue stays unsent, or both send in one gateway's name, and a server may acknowledge and drop what exceeds its pace.
 
+A tester (a model) then had a gateway stay at nine tenths of its pace. The queue shrank so slowly that the stop outlasted systemd's 90 s, and left 1,775 readings for a replay. So the forwarder now goes on only while the queue is on course to end within 45 s.
+
 **What is left.** If the gateway is still beyond its pace at the signal, the queue does not shrink. After 5 s the forwarder then reads no more and sends the queue, as before, which takes 10 s for each 1,000 readings at the default rate. That is [stop-for-a-growing-queue-stalls-forwarding](stop-for-a-growing-queue-stalls-forwarding.md).
 
 **Tests.** `netserver.TestAStopBeginsOnceTheQueueIsSentOrNoLongerShrinks` and `forward.TestAStopForOneGatewaysQueueHoldsUpNoOther`.

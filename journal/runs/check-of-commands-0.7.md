@@ -11,7 +11,7 @@ A model that wrote none of these fixes checked them on real processes. The tests
 | c6b49669, `consumers remove` | Removals beside a paused node, and without a majority | Each said what had happened, and the failed one could be repeated. A repeat after a success exits with 1. |
 | e48fd5dc, the steps after a restore | Every order of up to three changes | **50 of 167 readings did not come.** [The steps are corrected](../bugs/repeated-set-shuts-out-readings.md). |
 | 49b99a12, the count of queued readings | Its script | It held. |
-| 1c506384, a stop with a queue | Its script, with the gateway at 90 of its 100 frames a second, and a kill after 90 s as from systemd | Other readings waited 0.7 s in place of 31 s. **But the stop outlasted the 90 s, and 1,775 readings were unsent.** It took 27 s before, and sent all. The manual now says so. |
+| 1c506384, a stop with a queue | Its script, with the gateway at 90 of its 100 frames a second, and a kill after 90 s as from systemd | Other readings waited 0.7 s in place of 31 s. **But the stop outlasted the 90 s, and 1,775 readings were unsent.** It took 27 s before, and sent all. That has since been [bounded](../bugs/stop-for-a-queue-stalls-all-forwarding.md). |
 | ed863bd5, joined spans | Its script | Forwarding went on. By reading, it drops no doubt. For a forwarder beyond 4,000 spans it brings back [delivered readings in the list](../bugs/confirmed-readings-listed-in-doubt.md), as in 0.6, and the manual says so. |
 
 ## Tests and the manual

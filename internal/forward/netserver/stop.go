@@ -11,8 +11,12 @@ import (
 // A stop sends the queued readings, which can take minutes, and no standby may take over meanwhile: the two would
 // exceed the gateway's pace together. So the forwarder goes on as usual while the queue shrinks, and only then begins to stop.
 
-// A queue that reaches no new low for shrinksWithin will not end while shards are read.
-const shrinksWithin = 5 * time.Second
+const (
+	// shrinksWithin is how long a queue has to show its pace.
+	shrinksWithin = 5 * time.Second
+	// A queue that would not end within endsWithin is sent alone, which is quicker, since systemd kills after twice that.
+	endsWithin = 45 * time.Second
+)
 
 // outlastQueue returns a context that ends after ctx, with its cause. A forwarder that has been replaced or relieved does not wait.
 func outlastQueue(ctx context.Context, queued func() int) (_ context.Context, release func()) {
@@ -23,11 +27,13 @@ func outlastQueue(ctx context.Context, queued func() int) (_ context.Context, re
 		if errors.Is(cause, client.ErrFenced) {
 			return
 		}
-		for least, shrankAt := queued(), time.Now(); least > 0 && time.Since(shrankAt) < shrinksWithin && later.Err() == nil; {
-			time.Sleep(flushEvery)
-			if left := queued(); left < least {
-				least, shrankAt = left, time.Now()
+		first, began := queued(), time.Now()
+		for least := first; least > 0 && later.Err() == nil; least = min(least, queued()) {
+			took := time.Since(began)
+			if took >= shrinksWithin && float64(first-least) < float64(first)*took.Seconds()/endsWithin.Seconds() {
+				return
 			}
+			time.Sleep(flushEvery)
 		}
 	})
 	return later, func() { unhook(); end(nil) }

@@ -19,6 +19,7 @@ func TestAStopBeginsOnceTheQueueIsSentOrNoLongerShrinks(t *testing.T) {
 		"none":      {context.Canceled, 0, 0, 0},
 		"shrinking": {context.Canceled, 3000, -100, 30 * time.Second},
 		"growing":   {context.Canceled, 3000, 100, shrinksWithin},
+		"creeping":  {context.Canceled, 3000, -10, shrinksWithin},
 		"replaced":  {client.ErrFenced, 3000, -100, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
