@@ -13,7 +13,9 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
@@ -242,15 +244,23 @@ func TestAReaderThatIsNoWitnessGetsNoRepeatAfterARestore(t *testing.T) {
 	var again, flagged int
 	for shard, offset := range heedless.Cursors {
 		request := &api.ReadRequest{Cursors: []*api.Cursor{{Shard: shard, Offset: offset}}, FollowsSplits: true, LeadersEnd: true}
-		for stream, atEnd := must(api.NewFeedClient(conn).ReadReadings(t.Context(), request)), false; !atEnd; {
-			b := must(stream.Recv())
-			for _, r := range b.Readings {
-				if again++; r.InDoubt {
-					flagged++
+		await.Until(t, "this node to serve the shard", func() bool {
+			for stream := must(api.NewFeedClient(conn).ReadReadings(t.Context(), request)); ; {
+				b, err := stream.Recv()
+				if status.Code(err) == codes.Unavailable { // as any client must, it asks again
+					return false
+				}
+				check(err)
+				for _, r := range b.Readings {
+					if again++; r.InDoubt {
+						flagged++
+					}
+				}
+				if b.NextOffset >= b.EndOffset {
+					return true
 				}
 			}
-			atEnd = b.NextOffset >= b.EndOffset
-		}
+		})
 	}
 	if flagged != again {
 		t.Errorf("%d of %d repeats are flagged", flagged, again)
