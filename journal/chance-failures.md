@@ -100,3 +100,10 @@ Two copies of each ran under the race detector on one core, beside four busy loo
 | `TestOverload`, `TestThreeSites` and the release check | They were not run, since they say nothing on a shared machine. |
 
 `TestMetersWithNoAppSKeyAreDeliveredAsCiphertext` failed once, at a load of 230 on 32 cores. It waited for exactly five verdicts, and the feeds had six, which the promises allow for a report that is sent again. It now waits for the verdicts of exactly five different reports.
+
+## Two more, on a busy machine
+
+| test | cause | change |
+|---|---|---|
+| `TestAHolderGoesOnThroughTheLossOfItsClaim` got some readings twice | Its survivor stopped without handing over, since no other node was fit. A leader stores its commit index only with its next entry, so the accepted loss doubted its last readings, [as documented](../docs/replication.md#accepting-loss). With a kill in place of the stop, it failed 2 of 4 runs, and none of 4 after the change. | The test logs one more entry in each shard first, so that its premise holds. Six copies on two cores had failed at least four times, and then passed 18 of 18. `TestAListedReadingStaysInDoubtThroughTheLossOfItsListing` has the same premise, and the same change. A stopping leader could store its commit index, which is not built. |
+| `TestAReaderThatIsNoWitnessGetsNoRepeatAfterARestore` got `UNAVAILABLE` | It reads from one node with a bare gRPC client, and that node's replica was not yet current. | It asks again, as the API tells clients to. |

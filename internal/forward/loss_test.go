@@ -46,6 +46,13 @@ func TestPostgresGoesOnThroughAnAcceptedLoss(t *testing.T) {
 	}
 }
 
+// stopSurvivor stops the first node once its disk says that its readings are committed, or an accepted loss would repeat them.
+// A leader stores that only with its next entry, and on a busy machine it may stop without handing over.
+func (c *cluster) stopSurvivor(registered string) {
+	must(c.admin.Register(c.t.Context(), registered))
+	check(c.nodes[0].Stop(c.t.Context()))
+}
+
 // goOnFromFirstNode accepts the loss of all that has happened since that node was stopped.
 func (c *cluster) goOnFromFirstNode() {
 	c.nodes[1].Kill()
@@ -83,7 +90,7 @@ func TestAHolderGoesOnThroughTheLossOfItsClaim(t *testing.T) {
 		}
 		return readings == meters
 	})
-	check(c.nodes[0].Stop(t.Context()))
+	c.stopSurvivor(name)
 
 	subscription := c.admin.NewSubscription(name, client.SubscribeOptions{ManualConfirm: true})
 	var got [4]atomic.Int64 // by counter
@@ -149,7 +156,7 @@ func TestAListedReadingStaysInDoubtThroughTheLossOfItsListing(t *testing.T) {
 		status, err := c.admin.GetStatus(ctx, &api.StatusRequest{})
 		return err == nil && slices.ContainsFunc(status.Nodes[0].Replicas, func(r *api.ReplicaStatus) bool { return r.Totals.GetReadingsClean() == 2 })
 	})
-	check(c.nodes[0].Stop(ctx))
+	c.stopSurvivor(name)
 	check(subscription.Doubt(ctx, unsure))
 	c.goOnFromFirstNode()
 	subscription.Confirm(next(2))
