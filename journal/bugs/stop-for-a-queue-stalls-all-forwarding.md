@@ -13,7 +13,7 @@ Another gateway's live readings waited for up to 33 s, and about 350 of them wer
 
 **Fix.** After the signal the forwarder goes on as usual for as long as its queue shrinks, and only then begins to stop (`netserver.outlastQueue`). To let the standby take over at once was rejected: either the queue stays unsent, or both send in one gateway's name, and a server may acknowledge and drop what exceeds its pace.
 
-A tester (a model) then had a gateway stay at nine tenths of its pace. The queue shrank so slowly that the stop outlasted systemd's 90 s, and left 1,775 readings for a replay. So the forwarder now goes on only while the queue is on course to end within 45 s.
+A tester (a model) then had a gateway stay at nine tenths of its pace. The queue shrank so slowly that the stop outlasted systemd's 90 s, and left 1,775 readings for a replay. So the forwarder now goes on only while the queue is on course to end within 80 s. A first version went by the queue's lowest point and allowed 45 s. Another model showed on a fake clock that a queue which dips and then grows outlasted the kill with that, and that a long one of a quiet gateway stalled the others for nothing.
 
 **What is left.** If the gateway is still beyond its pace at the signal, the queue does not shrink. After 5 s the forwarder then reads no more and sends the queue, as before, which takes 10 s for each 1,000 readings at the default rate. That is [stop-for-a-growing-queue-stalls-forwarding](stop-for-a-growing-queue-stalls-forwarding.md).
 

@@ -14,8 +14,8 @@ import (
 const (
 	// shrinksWithin is how long a queue has to show its pace.
 	shrinksWithin = 5 * time.Second
-	// A queue that would not end within endsWithin is sent alone, which is quicker, since systemd kills after twice that.
-	endsWithin = 45 * time.Second
+	// A queue that would not end within endsWithin gets no more readings, since systemd kills after 90 s.
+	endsWithin = 80 * time.Second
 )
 
 // outlastQueue returns a context that ends after ctx, with its cause. A forwarder that has been replaced or relieved does not wait.
@@ -28,9 +28,9 @@ func outlastQueue(ctx context.Context, queued func() int) (_ context.Context, re
 			return
 		}
 		first, began := queued(), time.Now()
-		for least := first; least > 0 && later.Err() == nil; least = min(least, queued()) {
+		for left := first; left > 0 && later.Err() == nil; left = queued() {
 			took := time.Since(began)
-			if took >= shrinksWithin && float64(first-least) < float64(first)*took.Seconds()/endsWithin.Seconds() {
+			if took >= shrinksWithin && float64(first-left) < float64(first)*took.Seconds()/endsWithin.Seconds() {
 				return
 			}
 			time.Sleep(flushEvery)

@@ -20,6 +20,7 @@ func TestAStopBeginsOnceTheQueueIsSentOrNoLongerShrinks(t *testing.T) {
 		"shrinking": {context.Canceled, 3000, -100, 30 * time.Second},
 		"growing":   {context.Canceled, 3000, 100, shrinksWithin},
 		"creeping":  {context.Canceled, 3000, -10, shrinksWithin},
+		"long":      {context.Canceled, 6000, -100, time.Minute},
 		"replaced":  {client.ErrFenced, 3000, -100, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -33,4 +34,20 @@ func TestAStopBeginsOnceTheQueueIsSentOrNoLongerShrinks(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAStopBeginsSoonAfterAQueueHasGrownAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		began := time.Now()
+		later, release := outlastQueue(ctx, func() int {
+			seconds := int(time.Since(began) / time.Second)
+			return max(450-100*seconds, 50+200*(seconds-4))
+		})
+		defer release()
+		stop()
+		if <-later.Done(); time.Since(began) != 6*time.Second {
+			t.Errorf("it began after %v", time.Since(began))
+		}
+	})
 }
