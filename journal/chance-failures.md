@@ -107,3 +107,11 @@ Two copies of each ran under the race detector on one core, beside four busy loo
 |---|---|---|
 | `TestAHolderGoesOnThroughTheLossOfItsClaim` got some readings twice | Its survivor stopped without handing over, since no other node was fit. A leader stores its commit index only with its next entry, so the accepted loss doubted its last readings, [as documented](../docs/replication.md#accepting-loss). With a kill in place of the stop, it failed 2 of 4 runs, and none of 4 after the change. | The test logs one more entry in each shard first, so that its premise holds. Six copies on two cores had failed at least four times, and then passed 18 of 18. `TestAListedReadingStaysInDoubtThroughTheLossOfItsListing` has the same premise, and the same change. A stopping leader could store its commit index, which is not built. |
 | `TestAReaderThatIsNoWitnessGetsNoRepeatAfterARestore` got `UNAVAILABLE` | It reads from one node with a bare gRPC client, and that node's replica was not yet current. | It asks again, as the API tells clients to. |
+
+## A property test that asked too soon
+
+`TestEveryKeptFrameIsDeliveredOnce` failed about 1 run in 40, also on release 0.6, with "the leader is still at work, with 0 addresses due". `-rapid.seed=14466909950099763625` shows it.
+The test waited until no address was due, and then demanded an idle leader. But a search from savings keeps no address due, as the first invariant of package `retry` says. With that seed, one such search was in hand, and ended a pulse later. So the test was wrong.
+
+**Choice.** The test checks the deliveries when no address is due, as before. It then waits for an idle leader within the same minute, and checks them again. One wait for both was not chosen, since it would let a delivery come after its address has ceased to be due.
+A planted leader that never goes idle fails the test at its first case.

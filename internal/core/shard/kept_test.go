@@ -235,15 +235,20 @@ func TestEveryKeptFrameIsDeliveredOnce(t *testing.T) {
 			}
 		}
 		r.commit()
-		for limit := r.now + time.Minute; r.due() > 0 && r.now < limit; {
-			r.run(time.Second)
-		}
-		r.wantCounters(fleet[0])
-		for _, m := range fleet[1:] {
-			if got, want := slices.Sorted(slices.Values(r.countersOf(m))), count(first[m.DevEui], first[m.DevEui]+sent[m.DevEui]); !slices.Equal(got, want) {
-				t.Fatalf("meter %d delivered %v, want %v", m.DevEui, got, want)
+		limit := r.now + time.Minute
+		wantAllOnceAfter := func(working func() bool) {
+			for working() && r.now < limit {
+				r.run(time.Second)
+			}
+			r.wantCounters(fleet[0])
+			for _, m := range fleet[1:] {
+				if got, want := slices.Sorted(slices.Values(r.countersOf(m))), count(first[m.DevEui], first[m.DevEui]+sent[m.DevEui]); !slices.Equal(got, want) {
+					t.Fatalf("meter %d delivered %v, want %v", m.DevEui, got, want)
+				}
 			}
 		}
+		wantAllOnceAfter(func() bool { return r.due() > 0 })
+		wantAllOnceAfter(func() bool { return r.due() > 0 || r.leader.Retrying() }) // a search from savings keeps no address due
 		if r.leader.Retrying() || r.due() > 0 {
 			t.Fatalf("the leader is still at work, with %d addresses due", r.due())
 		}
