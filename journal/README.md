@@ -99,6 +99,7 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [keepers](keepers.md) | Every replica still applies, since a survivor must be able to lead every shard. |
 | [order-of-changes](order-of-changes.md) | The order of a group's changes, and why none has less margin than the layouts before and after it. |
 | [dated-erasures](dated-erasures.md) | An erasure's times and keys are stored once, and one function decides by them. |
+| [which-app-key](which-app-key.md) | A frame that cannot show its AppSKey waits until the operator says when that changed. |
 | [who-may-vote](who-may-vote.md) | Why no stale disk or process elects a leader after a growth or a thaw, and where no rule can help. |
 
 ## Storage and formats
@@ -283,6 +284,7 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [cost-of-the-fixes-0.7](runs/cost-of-the-fixes-0.7.md) | The main job with a million meters, in turn with release 0.6. |
 | [testers](runs/testers) | What three testers found in release 0.6, what held, and their leads. |
 | [excuses-in-the-tests-0.7](runs/excuses-in-the-tests-0.7.md) | What the tests let pass, and which of those allowances were narrowed. |
+| [contradictions-in-the-manual-0.7](runs/contradictions-in-the-manual-0.7.md) | Where two pages disagreed, and which of them the code bears out. |
 | `runs/check-of-*-0.7.md` | Other testers' checks of the fixes in release 0.7, and of the tests that changed. |
 
 ## Bugs

@@ -21,3 +21,5 @@ A consumer that is no witness can still get a repeat. That breaks no promise, si
 
 **Open, as `restore-repeats-unwitnessed`.** The repeat for a consumer that is no witness was reproduced on real nodes, in `TestAReaderThatIsNoWitnessGetsNoRepeatAfterARestore`.
 The backup, the witnesses and the station's report are the same whether or not the lost cluster delivered that reading. If it did not, withholding it would lose it. So only the consumer can discard it.
+
+**Mended for the Go client,** in c5954b24. It asks for every reading in doubt, and ends with `ErrInDoubt` unless its caller heeds those, as that test now requires. [The design](../resend.md#what-stays-of-restore-repeats-unwitnessed) says why other clients stay as they are.

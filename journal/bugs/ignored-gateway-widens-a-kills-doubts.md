@@ -16,6 +16,8 @@ It was not kept. No shard is read while a round ends, which takes several round 
 
 **What remains.** The round still ends after 5 s instead, below level 6 and for a target that discards repeats. That is listed as `doubts-hold-up-confirmations`, and `TestBelowLevelSixADoubtHoldsUpConfirmationsForHalfASecondAtMost` is expected to fail.
 
+For a while the round also lasted 5 s in a shard whose queue had grown, which was listed as `queue-holds-up-confirmations`. That went with [the limit on queues](gateways-queue-widens-a-kills-doubts.md) that had caused it, in 509033bf.
+
 **Cost.** While readings fall into doubt, their shard takes up to eight more commits a second.
 
 **Tests.** `TestALateReadingHoldsUpConfirmationsForHalfASecondAtMost`, `TestNothingIsConfirmedThatMayHaveBeenListed` and `TestAListedReadingStaysInDoubtWhenItsStreamBreaks` in `forward`, `consumers.TestASubscriptionSendsNothingTwiceAndForgetsNothing`, and `TestFinds/ignored-gateway-widens-a-kills-doubts`.

@@ -9,4 +9,6 @@
 | `consumers settle` counted the readings that it was asked to settle. | It counts those of them that were in doubt. |
 | `--days 0` and an unknown role or name exited with 1. | They are checked as the command line is parsed, and exit with 80. |
 
+**Causes.** The import gave its refusals as plain failures, and `meters set` dropped rows as an import does. `settle` never asked what was in doubt, and the `credential` commands checked their arguments only once they ran.
+
 **Test.** `TestExitCodesAndCountsSayWhatWasDone`, and the script of this name.

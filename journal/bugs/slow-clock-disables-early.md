@@ -4,6 +4,8 @@
 
 **How it showed.** A node that was an hour slow took a disabling, and a frame from 30 minutes before it expired.
 
+**Cause.** A disabling was dated by the clock of the node that took the call.
+
 **Fix.** A disabling, and a disabled device's return, are dated by the middle one of the clocks that the node hears.
 
 **What else was considered.** The latest clock would lose nothing, but one that is a year fast would undo every disabling for that year. The shard's own clock stands still in an outage.
