@@ -1,6 +1,7 @@
 # Where the manual contradicted itself
 
 A model listed the manual's promises in three parts, and with them 45 places where two pages disagree. Another model went through those, by reading the pages and in a few cases the code. It ran nothing for them.
+A third settled the 20 that were left against c97b1982. It ran the expected failure of each known issue that is named below, and all showed their bugs. The code keeps the stronger claim in 3 places, and not in 17.
 
 ## Corrected
 
@@ -32,36 +33,53 @@ A model listed the manual's promises in three parts, and with them 45 places whe
 | `accept-loss` alone mends empty pods (D211) | The cluster must be opened too. |
 | The manifest's 800 GiB against 900 GB (D212) | The manifest says that it holds about 23 hours. A larger claim would make `kubectl apply` fail on a StatefulSet that exists. |
 
-## The stronger claim is not kept, and the known issues say so
+## The code keeps the stronger claim
 
-These pages are unchanged, since a weaker promise is no fix.
-
-| place | known issue |
+| the two claims | outcome |
 |---|---|
-| KD2, KD3 | `restore-repeats-unwitnessed`. A program that takes the readings in doubt misses none. |
-| KD4 | `lost-answer-repeats-a-frame`, `quick-frame-overtakes-reading` |
-| KD10 | `shared-agent-overloaded` |
-| KD11 | `kafka-takeover-awaits-broker`, `mqtt-takeover-awaits-its-test` |
-| KD15 | `minority-stops-a-shard` |
-| core 1 | `fast-clock-strands-a-cold-backlog`. The limit of 2,000 runs ends at level 6. |
-| core 2 | `slow-link-and-disk-miss-deadline` |
-| core 3 | The five that the list names |
-| core 4 | `T1` |
-| core 5 | `new-range-outgrows-its-room` |
-| core 9 | `short-cut-slows-next-failover` |
-| core 10, D14 | `T4`. The two others that the list names are off the known issues. |
-| D202 | `appeal-outlasts-erasure`. The index's entry goes with the erasure, as meters.md says. |
+| Only an erasure takes an unconfirmed reading, but so does `consumers remove` (D3) | The promise is to registered consumers, and that command ends the registration. |
+| Four things remain of an erased meter, or also a hash of a frame and an index's entry (D202) | The index's entry goes with the erasure, and from level 6 [so does the hash](../bugs/appeal-outlasts-erasure.md). No page says otherwise now. |
+| No restore brings an erased meter back, but it can give its frames to its keys' next holder (D203) | That is [fixed](../bugs/restore-gives-erased-to-heir.md) for the erasures that 0.7 records. The changelog warns of those of 0.6. |
 
-## The stronger claim is not kept, and the known issues lacked it
+## The stronger claim is not kept
 
-These have no test that is expected to fail.
+These are bugs. Their pages are unchanged, since a weaker promise is no fix.
 
-- The log can pass its share of the disk while a split's child has had no leader (core 11).
-- A consumer of 0.3 or earlier stops at the first split or erasure (core 12). upgrade.md warns of it.
-- An erased meter stays in the last good backup beyond a day, and in all of them while the scheduler is stopped (D201). To delete those would delete the last good copy.
-- A full spool drops frames for the network server (KD10), and a takeover is up to 1.5 s later while a shard has no leader (KD11).
+| place | known issue | what its test showed |
+|---|---|---|
+| KD2, KD3 | `restore-repeats-unwitnessed` | A client that ignores `in_doubt` got 20 readings again. KD2 was only read: a forwarder knows its store's readings by their session, whose id changes with a corrected EUI. |
+| KD4 | `lost-answer-repeats-a-frame`, `quick-frame-overtakes-reading` | One frame came twice, and one came after its meter's next. Neither was in doubt. |
+| KD10 | `shared-agent-overloaded` | An agent that could not read lost 997 of 1,001 datagrams. |
+| KD11 | `kafka-takeover-awaits-broker`, `mqtt-takeover-awaits-its-test` | They took 2.4 s and 5 s. |
+| KD15 | `minority-stops-a-shard` | A shard of five replicas waited while four of seven nodes were up. |
+| core 1 | `fast-clock-strands-a-cold-backlog` | A frame from before the disabling gave no reading. The limit of 2,000 runs ends at level 6. |
+| core 2 | `slow-link-and-disk-miss-deadline` | A verdict took 13.4 s. |
+| core 3 | `crash-loop-voids-a-mark`, `H3`, `damaged-leader-awaits-backlog`, `lossy-link-beside-dead-node`, `full-link-delays-commits` | The first three stopped acknowledgements, and the others made verdicts late. |
+| core 4 | `T1` | Two of three nodes acknowledged nothing after a power cut. A restart on macOS, which has no marks, counts as one. |
+| core 5 | `new-range-outgrows-its-room` | Frames were dropped once their range had had its share. |
+| core 9 | `short-cut-slows-next-failover` | A shard had no new leader after 1.5 s. |
+| core 10, D14 | `T4` | A child waited for the lost node. The list's two other bugs of splits are fixed. |
+| core 12 | `U14-replay-to-earlier-consumer` | A replay from before erasures was sent their places. |
 
-## No contradiction
+The rest were only read. The known issues have them under "Not traced or not tested", and none has a test that is expected to fail.
 
-- `consumers remove` frees unconfirmed readings (D3), but the promise is to registered consumers.
-- That a restore can give an erased meter's frames to the next holder of its keys (D203) is off the known issues: see [its file](../bugs/restore-gives-erased-to-heir.md).
+| place | what the code does |
+|---|---|
+| core 11 | `trimmer.spares` puts off the checkpoint of a shard whose child has had no leader, or whose entries no majority without gaps is known to hold. If `carryLog` cannot move those entries, the log passes its share of the disk. |
+| core 12 | A node ends each stream that lacks `follows_splits` after a split or an erasure, so a consumer of 0.3 or earlier stops. It would otherwise miss readings, or take an erased one for an empty one. |
+| D201 | `expiry` keeps the last good backup however old it is, and runs only in the scheduler. So an erased meter can stay in backups beyond a day. To delete them would delete the last good copy. |
+| KD10 | A full spool drops frames for the network server, and counts them as `never_passed`. |
+| KD11 | A registration waits half a second for a shard that has no leader, so a takeover is [late](../bugs/leaderless-shard-delays-takeover.md) meanwhile. |
+
+## Where the manual was behind the code
+
+The third model also read every page beside the commands' help, and the changes of the code since db888d70.
+
+| page | what was untrue |
+|---|---|
+| api.md | It named the option `Listed`, which had been taken out again. It said that no node of a cluster of over three has every shard. |
+| architecture.md | Second passes no longer wait for a cut link, and `--reopen` does open counters again. |
+| resend.md | A subscription no longer stops when a restore undoes a split. On real nodes, `tail --subscription` went on in the parent, and printed its next reading. |
+| station.md, upgrade.md | An agent of 0.6 reads this release's spool, but not a shared agent's overflow. A cluster below level 4 cannot be upgraded one node at a time. |
+| layouts.md, second-pass.md, shared-agent.md, sync.md | They spoke of a final upgrade where they meant level 4 or 5. |
+| performance.md, replication.md | They took three replicas for the default of every cluster. |
