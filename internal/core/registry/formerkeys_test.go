@@ -350,3 +350,42 @@ func TestANewLeaderNamesTheMetersWhoseFramesWaitForAnAnswer(t *testing.T) {
 		d.expectWaiting("after an election", withAppKey(2), old, later)
 	})
 }
+
+func TestFramesThatWaitForAnAnswerOutlastTheirSessionsGoingCold(t *testing.T) {
+	for doubt, begin := range map[string]func(*depot, *api.Meter){
+		"confirmed": func(d *depot, m *api.Meter) { d.confirmed(m, nil) },
+		"suspended": func(d *depot, m *api.Meter) { d.enabled(m) },
+	} {
+		for end, chill := range map[string]func(*depot){
+			"disabled": func(d *depot) {
+				d.disabled(lean(1, 1, 2))
+				d.guessOff = 0
+				d.send(lean(1, 1, 2)) // which expire
+			},
+			"replaced": func(d *depot) { d.enabled(lean(9, 9, 9)) },
+		} {
+			for _, guessOff := range []time.Duration{0, time.Hour} {
+				t.Run(fmt.Sprint(doubt, ",", end, ",", guessOff), func(t *testing.T) {
+					d := newDepot(t, levels.Newest, 0)
+					d.enabled(lean(1, 1, 1))
+					d.guessOff = guessOff
+					old, sendOld := d.hearLater(lean(1, 1, 1))
+					begin(d, lean(1, 1, 2))
+					sendOld()
+					chill(d)
+					for range 4 * sessions.Grace / (6 * time.Hour) {
+						d.now += 6*time.Hour - 2*time.Minute
+						d.settle()
+					}
+					for range 3 {
+						d.now += 5 * 24 * time.Hour // in one leap, in which a grace may end
+						d.settle()
+					}
+					d.expect("with no word")
+					d.imported(lean(1, 1, 2), sinceCounter(d.next))
+					d.expect("once it is said", old)
+				})
+			}
+		}
+	}
+}

@@ -32,7 +32,7 @@ func oweRenewals(p *parts, since time.Duration) {
 		return
 	}
 	for r := range table.Row(p.sessions.Rows()) {
-		if sessions.AwaitsDecision(&p.sessions.View, r) || p.dormant.Has(r) {
+		if all := &p.sessions.View; sessions.AwaitsDecision(all, r) || sessions.BacklogAwaitsDecision(all, r) || p.dormant.Has(r) {
 			p.kept.TryAgain(kept.Due(p.sessions.At(r).Addr()).OwedFrom(since))
 		}
 	}

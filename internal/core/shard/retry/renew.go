@@ -26,6 +26,7 @@ const (
 // once it has moved, so this comes as late as it safely can. Strangers' frames are renewed too, so it leaves the others half of their room.
 // A plain frame that the budget has yet to judge as a meter's first is renewed alike. So is a frame whose time is a guess, at a disabled
 // device's address. It may be from before the disabling, and only enabling the device can deliver it.
+// The backlog of a cold session that awaits a decision has the same part, so that it takes no room from a live one's.
 const renewUnsearchedAfter, unsearchedPart = 60 * time.Hour, 2 * renewalsPart
 
 // renewals goes round the sessions, and makes due the addresses of those that wait for a decision, or whose frames may linger.
@@ -42,7 +43,7 @@ type lingering struct{ firstFrames, guesses bool }
 
 func (n *renewals) seeks(s Shard, r table.Row) bool {
 	m := s.Sessions.At(r)
-	return sessions.AwaitsDecision(s.Sessions, r) || n.sought.guesses && s.Dormant(r) ||
+	return sessions.AwaitsDecision(s.Sessions, r) || sessions.BacklogAwaitsDecision(s.Sessions, r) || n.sought.guesses && s.Dormant(r) ||
 		n.sought.firstFrames && m.Live() && m.SendsOnlyPlain() && !s.Counters.IsProven(r)
 }
 
@@ -123,12 +124,16 @@ func (k *rounds) awaitsExpiry() bool {
 // renew must follow an attempt's deliveries. The shard passes over the frames that those have taken.
 func (k *rounds) renew(a *attempt, firstOwed bool) {
 	var undecided, dormant bool
+	var backlogs []sessions.Lapse
 	for r := range k.shard.Sessions.Find(a.addr) {
 		undecided, dormant = undecided || sessions.AwaitsDecision(k.shard.Sessions, r), dormant || k.shard.Dormant(r)
+		if sessions.BacklogAwaitsDecision(k.shard.Sessions, r) && k.mayRenewUnsearched() {
+			backlogs = append(backlogs, k.shard.Sessions.Lapses()[r])
+		}
 	}
 	guessed := dormant && slices.ContainsFunc(a.frames, func(f keptFrame) bool { return f.report.TimeUncertain() })
 	left, unsearched := &k.renewals.left, k.savings.awaitsSearch(a.job)
-	if *left = (lingering{left.firstFrames || firstOwed, left.guesses || guessed}); !k.mayRenew() || !undecided && !unsearched && !firstOwed && !guessed {
+	if *left = (lingering{left.firstFrames || firstOwed, left.guesses || guessed}); !k.mayRenew() || !undecided && !unsearched && !firstOwed && !guessed && backlogs == nil {
 		return
 	}
 	isOwed := func(f keptFrame) bool {
@@ -145,8 +150,9 @@ func (k *rounds) renew(a *attempt, firstOwed bool) {
 		return unsearched && f.offset >= a.paid.finished()
 	}
 	for _, f := range a.frames {
+		inBacklog := slices.ContainsFunc(backlogs, func(l sessions.Lapse) bool { return f.report.TimeUncertain() || l.Covers(f.reports()) })
 		switch age := k.clock() - k.shard.Kept.AddedAt(f.offset); {
-		case undecided && age >= renewAfter, age >= renewUnsearchedAfter && isOwed(f) && !k.mayBeErased(f):
+		case (undecided || inBacklog) && age >= renewAfter, age >= renewUnsearchedAfter && isOwed(f) && !k.mayBeErased(f):
 			k.leader.Write(k.renewalOf(f))
 		}
 	}
@@ -160,7 +166,7 @@ func (k *rounds) renewalOf(f keptFrame) entry.Step {
 	}
 	all, layout := k.shard.Sessions, k.layoutOf(f.report)
 	for r := range all.Find(f.addr) {
-		if !sessions.AwaitsDecision(all, r) {
+		if !sessions.AwaitsDecision(all, r) && !sessions.BacklogAwaitsDecision(all, r) {
 			continue
 		}
 		var space [sessions.MostWays]sessions.Way

@@ -21,6 +21,8 @@ import (
 // A frame that was heard later is nearly always another meter's, whose keys are late, and thawing for all of those would bring a whole
 // fleet's past into memory. So it is tried here, for free. One match only names the meter. It takes two to thaw the session, as
 // it does to believe any unpaid search, and even then nothing is delivered before a put has named the session, and paid trials have followed.
+//
+// A session whose AppSKey is in doubt also thaws for a frame whose time is a guess, which would otherwise not be renewed.
 type thaws struct {
 	search *cold.Search
 	format *frame.Format
@@ -34,7 +36,9 @@ type thaws struct {
 type thaw struct {
 	ref    *control.SessionRef // with the time of its lapse
 	inTime bool
-	late   []lateFrame // that bear its tag, each with another counter
+	// guessed says that a frame whose time is a guess may wait for a word on its AppSKey.
+	guessed bool
+	late    []lateFrame // that bear its tag, each with another counter
 }
 
 type lateFrame struct {
@@ -79,19 +83,20 @@ func (t *thaws) findAt(frames []keptFrame) {
 	for lapsed < len(all) && !slices.ContainsFunc(frames, func(f keptFrame) bool { return t.lapseOf(all[lapsed]).Covers(f.reports()) }) {
 		lapsed++
 	}
+	anyGuess := slices.ContainsFunc(frames, func(f keptFrame) bool { return f.report.TimeUncertain() })
 	for i := max(0, lapsed-mostThawed); i < min(lapsed+mostThawed, len(all)); i++ {
 		one := thaw{ref: record.RefOf(all[i].Meter), inTime: i >= lapsed}
 		if one.ref.ExpectedUntilUnixMs = t.lapseOf(all[i]).UnixMs; !one.inTime {
-			one.late = t.signedBy(all[i], frames[:min(len(frames), mostTried)])
+			alone := sessions.Alone(t.format, all[i])
+			one.late, one.guessed = t.signedBy(alone, all[i], frames[:min(len(frames), mostTried)]), anyGuess && sessions.DoubtsKey(alone, 0)
 		}
-		if one.inTime || len(one.late) > 0 {
+		if one.inTime || one.guessed || len(one.late) > 0 {
 			t.found = append(t.found, one)
 		}
 	}
 }
 
-func (t *thaws) signedBy(keys *control.ColdKeys, frames []keptFrame) (signed []lateFrame) {
-	alone := sessions.Alone(t.format, keys)
+func (t *thaws) signedBy(alone *sessions.View, keys *control.ColdKeys, frames []keptFrame) (signed []lateFrame) {
 	for _, f := range frames {
 		layout := f.report.Layout(t.format)
 		var meters []verify.Meter
@@ -128,7 +133,7 @@ func (k *rounds) thaw(r *Round) {
 		for _, f := range one.late {
 			k.leader.Troubled(frame.DevAddr(one.ref.DevAddr), &record.Finding{Reason: api.Reason_REASON_KEY_IN_DOUBT, EUI: one.ref.DevEui, FCnt: f.fcnt}, f.heardMs)
 		}
-		if one.inTime || len(one.late) > 1 {
+		if one.inTime || one.guessed || len(one.late) > 1 {
 			refs.Refs, wanted[one.ref.DevAddr] = append(refs.Refs, one.ref), true
 		}
 	}

@@ -68,8 +68,18 @@ func AwaitsDecision(all *View, r table.Row) bool {
 	if m.Is(record.KeyConflict) {
 		return !m.Is(record.Superseded)
 	}
+	return DoubtsKey(all, r) && !all.Lapses().IsThawed(r)
+}
+
+// BacklogAwaitsDecision is AwaitsDecision for a session that has thawed. Only the frames that may be from before its lapse wait, since the others are due no readings.
+func BacklogAwaitsDecision(all *View, r table.Row) bool {
+	return DoubtsKey(all, r) && all.Lapses().IsThawed(r) && !all.Lapses().IsRemoved(r) && !all.At(r).Is(record.KeyConflict)
+}
+
+// DoubtsKey reports whether a session is suspended, or has an undecided key.
+func DoubtsKey(all *View, r table.Row) bool {
 	_, undecided := all.UndecidedKey(r)
-	return (m.Suspended() || undecided) && !all.Lapses().IsThawed(r)
+	return all.At(r).Suspended() || undecided
 }
 
 // A removal ends a suspension and settles nothing, and a key may also change while its meter is removed. So from
