@@ -14,4 +14,14 @@
 
 **Limit.** A new range that outgrows its share, or whose prefix the strangers use too, still loses frames. A finite disk cannot keep all of another network's, and refusing them would fill every spool. That is `new-range-outgrows-its-room`.
 
+**A share for each address** was tried in place of each range's, on the shard's rig with 400,000 bytes of room. Strangers sent 3,000 frames at one station, and then a new meter sent 40. The table has how many of those came.
+
+| the strangers' addresses | same prefix, by range | same prefix, by address | other prefix, by range | other prefix, by address |
+|---|---|---|---|---|
+| 1 or 10 | 0 | 40 | 40 | 40 |
+| 100 | 0 | 12 | 40 | 12 |
+| 3,000 | 0 | 0 | 40 | 0 |
+
+That ends the expected failure's case, whose strangers have one address. But a real network has thousands, and then shuts out new ranges that are safe today, so it was left out. Each of its meters sends just what an unregistered one of the fleet does.
+
 **Test.** `TestBusyNetworksLeaveANewRangeRoom` in `internal/core/shard`, which has that expected failure, and the script.
