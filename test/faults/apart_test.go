@@ -3,7 +3,6 @@
 package faults
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -46,7 +45,7 @@ func apart(t *testing.T, turn turn, test func(*testing.T)) {
 	var used cost
 	own := machineQueue.await(turn, costs.of(t.Name()))
 	defer func() { machineQueue.leave(own, used) }()
-	used = runAgain(t, binary, own)
+	used = runAgain(t, binary, turn)
 	fmt.Printf("%4.0f s on %.1f cores, until %3.0f s: %s\n", used.seconds, used.cores, time.Since(suiteBegan).Seconds(), t.Name())
 	if !t.Failed() {
 		costs.note(t.Name(), used)
@@ -54,9 +53,9 @@ func apart(t *testing.T, turn turn, test func(*testing.T)) {
 }
 
 // runAgain runs one test in new namespaces, and takes on its notes and its result.
-func runAgain(t *testing.T, binary string, own *ticket) cost {
-	argv := commandFor(t, own.turn)
-	if own.turn != ordinary { // other tests use more than their mean at times
+func runAgain(t *testing.T, binary string, turn turn) cost {
+	argv := commandFor(t, turn)
+	if turn != ordinary { // other tests use more than their mean at times
 		argv = append([]string{"nice", "-n", "-5"}, argv...)
 	}
 	var output strings.Builder
@@ -65,9 +64,6 @@ func runAgain(t *testing.T, binary string, own *ticket) cost {
 	test.Stdout = io.MultiWriter(&output, t.Output())
 	test.Stderr = test.Stdout
 	test.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
-	if own.turn == alone {
-		lendMachine(t, test, own)
-	}
 	runtime.LockOSThread() // the child dies with this thread
 	defer runtime.UnlockOSThread()
 	began := time.Now()
@@ -85,41 +81,6 @@ func runAgain(t *testing.T, binary string, own *ticket) cost {
 	}
 	took, cpu := time.Since(began), test.ProcessState.UserTime()+test.ProcessState.SystemTime()
 	return cost{seconds: took.Seconds(), cores: cpu.Seconds() / took.Seconds()}
-}
-
-// lendMachine ends a process's standard input once no other test runs. It lets others start again when a byte comes on file 3.
-func lendMachine(t *testing.T, test *exec.Cmd, own *ticket) {
-	input, noInput := test.StdinPipe()
-	reading, writing, noPipe := os.Pipe()
-	if err := errors.Join(noInput, noPipe); err != nil {
-		t.Fatal(err)
-	}
-	test.ExtraFiles = []*os.File{writing}
-	t.Cleanup(func() { writing.Close() })
-	go func() {
-		defer reading.Close()
-		select {
-		case <-own.othersEnded:
-		case <-t.Context().Done():
-		}
-		input.Close()
-		_, _ = reading.Read(make([]byte, 1)) // an error means that the test has ended
-		machineQueue.share(own)
-	}()
-}
-
-// awaitEmptyMachine and shareMachine are the test's own side of lendMachine.
-func awaitEmptyMachine() {
-	if isApart() {
-		_, _ = io.Copy(io.Discard, os.Stdin) // only its end matters
-	}
-}
-
-func shareMachine() (err error) {
-	if isApart() {
-		_, err = syscall.Write(3, []byte{0})
-	}
-	return err
 }
 
 // commandFor selects one test, and passes on the flags that tests read.

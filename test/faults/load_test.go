@@ -182,9 +182,6 @@ func (r *rig) startLoad() {
 		r.storm = append(r.storm, r.newStation(options))
 	}
 
-	if r.turn == alone {
-		awaitEmptyMachine()
-	}
 	r.speed.Store(1000)
 	var stopped atomic.Bool
 	done, start := make(chan struct{}), time.Now()

@@ -163,7 +163,6 @@ func overload(t *testing.T) {
 		r.speed.Store(int64(1000 * 3 * capacity / usual))
 		time.Sleep(audit.Lag)
 		offered, acked := measure(15 * time.Second)
-		r.must(shareMachine())
 		if offered < 2.7*capacity {
 			r.Errorf("the load reached only %.0f reports/s, against a capacity of %.0f", offered, capacity)
 		}

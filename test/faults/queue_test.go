@@ -25,8 +25,8 @@ const (
 	ordinary turn = iota
 	// A prompt test must not wait for a processor: it allows a failover a second or two, or allows no election.
 	prompt
-	// alone is prompt, and has the whole machine from the start of its storm until it calls shareMachine.
-	// A processor's speed can vary twofold while others are busy.
+	// alone is prompt, and has the whole machine. A processor's speed can vary twofold while others are busy,
+	// and a thread of another test would starve on one that such a test fills at the highest priority.
 	alone
 )
 
@@ -38,16 +38,14 @@ type queue struct {
 	mu               sync.Mutex
 	waiting, running []*ticket
 	lastArrival      time.Time
-	// holder is the test that keeps any more from starting.
-	holder *ticket
 	// expected and used are the seconds of CPU of the tests that have ended.
 	expected, used float64
 }
 
 type ticket struct {
 	cost
-	turn                  turn
-	admitted, othersEnded chan struct{}
+	turn     turn
+	admitted chan struct{}
 }
 
 func newQueue(cores float64) *queue {
@@ -59,7 +57,7 @@ func newQueue(cores float64) *queue {
 func (q *queue) await(turn turn, expected cost) *ticket {
 	// Tests arrive together but in no order, and nothing tells which is the last.
 	const gathering = 200 * time.Millisecond
-	own := &ticket{cost: expected, turn: turn, admitted: make(chan struct{}), othersEnded: make(chan struct{}, 1)}
+	own := &ticket{cost: expected, turn: turn, admitted: make(chan struct{})}
 	q.mu.Lock()
 	q.waiting, q.lastArrival = append(q.waiting, own), time.Now()
 	q.mu.Unlock()
@@ -75,34 +73,14 @@ func (q *queue) await(turn turn, expected cost) *ticket {
 
 func (q *queue) leave(own *ticket, used cost) {
 	q.mu.Lock()
+	defer q.mu.Unlock()
 	q.running = slices.DeleteFunc(q.running, func(t *ticket) bool { return t == own })
 	q.expected, q.used = q.expected+own.cpu(), q.used+used.cpu()
-	q.mu.Unlock()
-	q.share(own)
-}
-
-// share ends a test's hold on the machine, if it has one.
-func (q *queue) share(own *ticket) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if q.holder == own {
-		q.holder = nil
-	}
 	q.admit()
 }
 
+// admit starts all tests that fit, or the next by itself if it needs more than the machine has.
 func (q *queue) admit() {
-	if q.holder == nil {
-		q.fill()
-	}
-	if q.holder != nil && len(q.running) == 1 && len(q.holder.othersEnded) == 0 {
-		q.holder.othersEnded <- struct{}{}
-	}
-}
-
-// fill starts all tests that fit, or the next by itself if it needs more than the machine has.
-// Those that start together with a holder use the time in which it loads its meters.
-func (q *queue) fill() {
 	slices.SortFunc(q.waiting, func(a, b *ticket) int {
 		return cmp.Or(cmp.Compare(b.turn, a.turn), cmp.Compare(b.seconds, a.seconds))
 	})
@@ -112,23 +90,17 @@ func (q *queue) fill() {
 	}
 	for len(q.waiting) > 0 {
 		next := q.waiting[0]
-		if len(q.running) > 0 && q.need(next) > free || next.turn == alone && q.holder != nil {
+		if len(q.running) > 0 && q.need(next) > free {
 			return
 		}
 		q.waiting, q.running, free = q.waiting[1:], append(q.running, next), free-q.need(next)
 		close(next.admitted)
-		if next.turn == alone {
-			q.holder = next
-		}
 	}
 }
 
 // need grows on a machine that proves slower than the one where the costs were measured.
 func (q *queue) need(t *ticket) float64 {
-	least := 1.0
-	if t.turn != ordinary {
-		least = promptCores
-	}
+	least := [...]float64{ordinary: 1, prompt: promptCores, alone: q.cores}[t.turn]
 	return max(least, headroom*t.cores*max(1, q.used/q.expected))
 }
 
@@ -142,7 +114,7 @@ func TestQueue(t *testing.T) {
 		starts          map[test]int // in seconds
 	}{
 		"prompt tests go first, with four cores": {6, 1, map[test]int{{prompt, cost{20, 1}}: 0, {prompt, cost{10, 1}}: 20, {ordinary, cost{90, 1}}: 20, {ordinary, cost{80, 1}}: 30}},
-		"one has the machine for 5 s":            {8, 1, map[test]int{{alone, cost{30, 1}}: 20, {prompt, cost{20, 1}}: 0, {prompt, cost{10, 1}}: 25}},
+		"none runs beside one that is alone":     {8, 1, map[test]int{{alone, cost{30, 1}}: 0, {prompt, cost{20, 1}}: 30, {ordinary, cost{40, 1}}: 30}},
 		"the longest is not overtaken":           {6, 1, map[test]int{{ordinary, cost{30, 2}}: 0, {ordinary, cost{20, 3}}: 30, {ordinary, cost{10, 1}}: 30}},
 		"what does not fit runs alone":           {2, 1, map[test]int{{prompt, cost{10, 1}}: 0, {ordinary, cost{30, 3}}: 10, {ordinary, cost{20, 0.1}}: 40}},
 		"a slow machine takes fewer":             {6, 2, map[test]int{{ordinary, cost{100, 4}}: 0, {ordinary, cost{20, 2}}: 100, {ordinary, cost{10, 2}}: 120}},
@@ -155,10 +127,6 @@ func TestQueue(t *testing.T) {
 				for test, want := range c.starts {
 					tests.Go(func() {
 						own := q.await(test.turn, test.cost)
-						if test.turn == alone {
-							<-own.othersEnded
-							time.AfterFunc(5*time.Second, func() { q.share(own) })
-						}
 						if got := int(time.Since(began).Seconds()); got != want {
 							t.Errorf("%v started after %d s, want %d", test, got, want)
 						}
