@@ -9,13 +9,15 @@ import (
 )
 
 // TestTheTimesOfABacklog spools four rounds of readings, 2 s apart, for each pairing of agent and nodes.
+// Only the last release's nodes can run beside this one's.
 func TestTheTimesOfABacklog(t *testing.T) {
 	for _, c := range []struct {
+		earlier  string
 		newAgent bool
 		newNodes int
-	}{{false, 3}, {true, 0}, {true, 1}, {true, 2}, {true, 3}} {
+	}{{"ca0658d6", false, 3}, {"ca0658d6", true, 0}, {"db888d70", true, 1}, {"db888d70", true, 2}, {"ca0658d6", true, 3}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
-			s, f := newSite(t, "ca0658d6"), profiles
+			s, f := newSite(t, c.earlier), profiles
 			s.register(s.earlier, f)
 			s.restart(s.this, s.nodes[:c.newNodes]...)
 			if c.newNodes == len(s.nodes) {
