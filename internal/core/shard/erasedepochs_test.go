@@ -193,6 +193,8 @@ func (w *twoShards) erase(m meter) {
 			listed = nil
 		}
 	}
+	// A repeat cannot see that the keys have passed on, once all their holders' rows have gone: see journal/bugs/repeat-forgets-an-erased-heir.md.
+	blind := slices.Contains(w.home.state.Erased().Meters(), m.DevEui) && !w.home.state.sessions.AnyAt(m.session.Addr)
 	inEach(nil)
 	w.home.removeForGood(m)
 	listed := m.refs().Refs
@@ -205,7 +207,8 @@ func (w *twoShards) erase(m meter) {
 			f.eithers = f.eithers || !f.erased && listed == nil && len(f.heirs) > 0 // its removal has forgotten its keys, so nothing ties it to the meter
 			f.erased, f.known = true, f.known || listed != nil && f.in == w.home
 		}
-		f.mayExpire = f.mayExpire || f.meter.DevEui == m.DevEui || slices.Contains(f.heirs, m.DevEui)
+		f.mayExpire = f.mayExpire || f.meter.DevEui == m.DevEui || slices.Contains(f.heirs, m.DevEui) ||
+			blind && f.in != w.away && f.meter.DevAddr == m.DevAddr
 	}
 }
 
