@@ -1,0 +1,13 @@
+# Joins that `sync` has saved displace a later session that was imported meanwhile
+
+**Found** by a tester, which was a model, with a mock of The Things Stack. Release 0.6 saves no joins.
+
+**How it showed.** Ten meters joined twice while the cluster was down, sent readings in both sessions, and `sync` was stopped. When the cluster was back, the server's list was imported, and then `sync` was started.
+`meters show` then called each dead session current, and the one in use superseded. A later round named all ten devices as faults, advised removing them, and exited with 1. No reading was lost. If `sync` started first, all was right, and so it was in one run whose dead sessions had no readings.
+
+**Promise.** docs/sync.md says that the sessions are stored in their order, and that `superseded` means that the cluster has a later one.
+
+**Cause.** `resumeJoins` in `internal/ops/metersync/unstored.go` puts answers of any age up to 48 hours, and the registry takes a session that it has not seen for the newest.
+By reading, the log's own advice for joins that were saved under an earlier API key leads there too. The true session should become current again once it is heard on a later day, and until then its repeats of confirmed uplinks are not passed on.
+
+**Script.** `experiments/finds/testdata/clients5/saved-joins-displace-a-session`.
