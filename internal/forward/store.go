@@ -326,7 +326,7 @@ func (f *storer) read(ctx context.Context, from client.Place, into chan<- *api.R
 
 func (f *storer) write(ctx context.Context, conn StoreConn, read client.Cursors, received <-chan *api.ReadingBatch) error {
 	hole := approach{lost: f.lost, cursor: read[f.lost.GetShard()]}
-	waiting, filter := uncommitted{received: received, drainedAt: time.Now()}, repeatFilter{from: f.Source, conn: conn}
+	waiting, filter := uncommitted{received: received, drainedAt: time.Now()}, repeatFilter{topology: f.Client.Topology, log: f.Log, conn: conn}
 	for pace := time.Tick(commitEvery); ; {
 		group, err := waiting.next(ctx, f.budget.limit())
 		if err != nil {
