@@ -12,16 +12,30 @@ Survivors tell each other their commit indexes first. No format changes, since a
 **Also tried.** To drop those entries would lose acknowledged readings. To date the fork back would serve them under old offsets until it was applied.
 To doubt every such entry made a plain power cut deliver its last readings twice, which the simulation refused. So they are not doubted if too few voters can have replaced them: not the leader that sent them, and not a survivor whose log agrees.
 
+**A leader of two voters that has not restarted** doubts its last entries too (`ledPairToTheEnd`). It knows its exact commit index, and the other voter commits nothing alone, so that repeats no reading unless an operator has vouched.
+`TestNoForkComesBeforeEntriesThatAreNotInDoubt` forbade any fork there. It now does so for a survivor that has restarted, and `TestALeaderOfTwoVotersRepeatsNoReadingAndLosesNone` forbids a repeat for one that has not.
+
 **Cost.** If doubted entries had been committed after all, consumers get their readings twice. That takes a lone survivor that was the leader, or five replicas.
 
 **Left, as `loss-keeps-replaced-entries`.** An offset can still be used twice in three cases. The replica's simulation shows each, and none was staged on real processes.
 
 - The survivor's leader sent it an entry, ended before storing that, and then went on with the third node while the survivor was cut off.
-- An operator vouched for the other nodes while the survivor, one of two voters, was away.
+- An operator vouched for the other nodes while the survivor, one of two voters, was away, and the survivor has restarted since it led them.
 - Among five, damaged survivors that were cut off together elect a leader in their old lineage.
 
 In the first two, the survivor's disk is what a plain loss leaves: of a follower whose leader stored and committed those entries, and of a leader that did so with the other voter. To doubt them mends the overlap, and repeats readings in that far more common case, which `TestNoForkComesBeforeEntriesThatAreNotInDoubt` forbids.
 A leader that stored each entry before it sent it would end the first, but would add a sync to every commit. In the third, a new lineage would fork in time, but would set aside the survivor that can mend the other's damage.
-The next to try is to doubt all of them, and mark their readings `in_doubt`, as a restore does. Tables and topics would then skip the repeats, and subscriptions would list them.
 
-**Tests.** The expected failures are in `replica/simulation/overlap_test.go`. `replica/simulation`: `TestAForkComesBeforeTheEntriesThatTheLostReplicasReplaced`, `TestNoForkComesBeforeEntriesThatAreNotInDoubt` and `TestRandomForcesWithForks`. `lab/simulation`: `TestWhatALeaderStoredWhileCutOffComesAfterTheJump`.
+**Doubting all, and marking their readings `in_doubt`, was built and left out** (`experiments/restores/doubt-all.patch`). It mends the first two cases in the replica's simulation. The third stays, since those survivors begin no lineage.
+
+| after a plain loss of one of two voters | runs of `TestAcceptedLoss` that fail |
+|---|---|
+| the present rule | 0 of 20 |
+| doubting all | 3 of 13, each with a reading at two offsets |
+| doubting all, with marks | The same 3. The checker excuses no marked repeat, and in one run a reader was also given only a reading's place. |
+
+The marks would not make that harmless, by a reading of the code. They need level 5. A Go reader that has not set `InDoubt` would stop with `ErrInDoubt` after such a loss, and a program that ignores the field would get the repeats.
+A forwarder reads back only a restore's gap, and the topology has no offsets for a loss's. The patch's mark would also need a place in the head, and a new level.
+So it trades a loss that takes a cut and a further fault for repeats and stopped readers after a plain loss.
+
+**Tests.** The expected failures are in `replica/simulation/overlap_test.go`. `replica/simulation`: `TestAForkComesBeforeTheEntriesThatTheLostReplicasReplaced`, `TestAForkComesBeforeTheEntriesThatAVouchReplaced`, `TestNoForkComesBeforeEntriesThatAreNotInDoubt` and `TestRandomForcesWithForks`. `lab/simulation`: `TestWhatALeaderStoredWhileCutOffComesAfterTheJump`.

@@ -40,7 +40,7 @@ func (c *Core) inDoubt() []*pb.Entry {
 		panic(err) // as Raft would, once they were committed
 	}
 	changes := slices.ContainsFunc(entries, func(e *pb.Entry) bool { return e.GetType() != pb.EntryNormal })
-	if !changes && !c.outvotable() {
+	if !changes && !c.outvotable() && !c.ledPairToTheEnd() {
 		return nil
 	}
 	return entries
@@ -60,6 +60,14 @@ func (c *Core) outvotable() bool {
 		strayed = min(strayed, len(others)-1)
 	}
 	return m.Joint() || strayed >= quorum.Majority(len(m.Voters))
+}
+
+// ledPairToTheEnd says whether this start of the replica led two voters, and has committed in the term of its last entry. It then knows
+// that it showed nobody the later entries, so an early fork repeats none. The other voter cannot have gone on alone, unless an operator
+// vouched for it, which this replica would not have heard. A stored commit index may lag, so an earlier start's says no such thing.
+func (c *Core) ledPairToTheEnd() bool {
+	term := c.log.last().Term
+	return len(c.Point().members.Voters) == 2 && c.lastLeader == c.opts.ID && c.ledTerm == term && c.log.id(c.commit).Term == term
 }
 
 // carryOver returns the last entry that a new lineage keeps in its place, and the proposals that are to follow its decree.

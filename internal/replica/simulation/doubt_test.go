@@ -37,6 +37,14 @@ func (w *world) forceAlone(survivor *node) *forkingToy {
 	return survivor.life.machine.(*forkingToy)
 }
 
+// leaderOfPair has the third node stay away until it loses its vote.
+func (w *world) leaderOfPair() *node {
+	w.node(3).crash()
+	w.await("the demotion", time.Minute, func() bool { return len(w.node(1).status().Voters) == 2 })
+	w.wait(time.Second)
+	return w.leader()
+}
+
 func TestAForkComesBeforeTheEntriesThatTheLostReplicasReplaced(t *testing.T) {
 	forSeeds(t, *seeds/10, func(seed uint64) (*world, error) {
 		w := newForkingWorld(seed)
@@ -71,12 +79,12 @@ func TestAForkComesBeforeTheEntriesThatTheLostReplicasReplaced(t *testing.T) {
 // An early fork makes readings come twice, so it must not precede an entry that cannot have been replaced.
 func TestNoForkComesBeforeEntriesThatAreNotInDoubt(t *testing.T) {
 	for name, leave := range map[string]func(w *world) *node{
-		"the survivor is one of two voters": func(w *world) *node {
-			w.node(3).crash()
-			w.await("the demotion", time.Minute, func() bool { return len(w.node(1).status().Voters) == 2 })
-			w.wait(time.Second)
-			survivor := w.leader()
+		"the survivor is one of two voters, and has restarted": func(w *world) *node {
+			survivor := w.leaderOfPair()
 			w.node(3 - survivor.id).crash()
+			w.wait(2 * time.Second)
+			survivor.crash()
+			survivor.start()
 			return survivor
 		},
 		"the survivor is a follower among three": func(w *world) *node {
@@ -126,6 +134,30 @@ func TestNoForkComesBeforeEntriesThatAreNotInDoubt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALeaderOfTwoVotersRepeatsNoReadingAndLosesNone(t *testing.T) {
+	forSeeds(t, *seeds/10, func(seed uint64) (*world, error) {
+		w := newForkingWorld(seed)
+		return w, w.play(3, trio, func() {
+			w.settle()
+			survivor := w.leaderOfPair()
+			w.wait(w.upTo(100 * ms))
+			w.node(3 - survivor.id).crash()
+			w.wait(150 * ms)
+			stranded := slices.Clone(w.unacked)
+			w.wait(2 * time.Second)
+			shown := slices.Clone(w.consumers[0].consumed)
+			m := w.forceAlone(survivor)
+			if m.forkedAt < len(shown) || !slices.Equal(m.feed[:len(shown)], shown) {
+				w.fail("the feed forks at %d, and the consumer was given %d readings", m.forkedAt, len(shown))
+			}
+			if first := stranded[0]; !slices.Contains(m.feed, first) {
+				w.fail("lost: reading %d, which the survivor held", first)
+			}
+			w.offering = true
+		})
+	})
 }
 
 func TestRandomForcesWithForks(t *testing.T) {
