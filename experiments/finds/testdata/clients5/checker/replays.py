@@ -1,12 +1,15 @@
 """Shares, standbys and replays run together, towards receivers that fail in every way, while nodes and forwarders are killed, paused and cut off
-and shards are split. In the end every target must have every reading. SEED chooses the faults, and SECONDS_ how long they last."""
+and shards are split. In the end every target must have every reading. SEED chooses the faults, and SECONDS_ how long they last.
+NODES may name another release's program for the nodes."""
 from more import *
 
 
 def test(rig):
     seed, seconds = int(os.environ.get("SEED", 1)), int(os.environ.get("SECONDS_", 120))
     chance, flaky = random.Random(seed), [True]
+    program, rig.binary = rig.binary, os.environ.get("NODES", rig.binary)
     rig.cluster(meters=600, shards=4)
+    rig.forward = lambda name, *args: rig.spawn(name, program, "forward", *args, "--credential", "consumer-ops.pem")
     db, kafka, broker, plain, discarding, server = Postgres(rig), Brokers(rig), Mosquitto(rig), Receiver(rig), Receiver(rig), OrderlyServer(rig)
 
     def moody(receiver):
@@ -34,7 +37,7 @@ def test(rig):
             for twin in "ab":
                 commands[name + "-" + share[:1] + twin] = command + ["--standby"] + ["--share", share] * bool(share)
     groups = {name: 5001 + n for n, name in enumerate(commands)}
-    start = lambda name: rig.spawn(name, rig.binary, "forward", *commands[name], "--credential", "consumer-ops.pem", group=groups[name])
+    start = lambda name: rig.spawn(name, program, "forward", *commands[name], "--credential", "consumer-ops.pem", group=groups[name])
     running, replays, exits, faults = {name: start(name) for name in commands}, [], [], collections.Counter()
     time.sleep(10)
     replayed = [name for name in ("http", "mqtt", "server") if name in targets]
