@@ -4,6 +4,13 @@ NODES may name another release's program for the nodes."""
 from more import *
 
 
+class Arrivals(list):
+    """A network server's frames, each with its time and the port that it came from."""
+
+    def append(self, frame):
+        super().append((*frame, round(time.time() % 1000, 2), sys._getframe(1).f_locals["sender"][1]))
+
+
 def test(rig):
     seed, seconds = int(os.environ.get("SEED", 1)), int(os.environ.get("SECONDS_", 120))
     chance, flaky = random.Random(seed), [True]
@@ -11,6 +18,8 @@ def test(rig):
     rig.cluster(meters=600, shards=4)
     rig.forward = lambda name, *args: rig.spawn(name, program, "forward", *args, "--credential", "consumer-ops.pem")
     db, kafka, broker, plain, discarding, server = Postgres(rig), Brokers(rig), Mosquitto(rig), Receiver(rig), Receiver(rig), OrderlyServer(rig)
+
+    server.frames = Arrivals()
 
     def moody(receiver):
         def answer(batch):
@@ -45,7 +54,7 @@ def test(rig):
     while time.time() < began + seconds:
         fault = chance.choice("kill-node pause-node two-nodes kill kill term term pause cut cut-node replay replay".split() + ["split"] * (faults["split"] < 4))
         n, some, faults[fault] = chance.randint(1, 3), chance.sample(list(running), len(running) // 3), faults[fault] + 1
-        print("%5.1f %s %d %s" % (time.time() - began, fault, n, some), file=open(rig.path("faults.log"), "a"))
+        print("%5.1f %s %d %s" % (time.time() % 1000, fault, n, some), file=open(rig.path("faults.log"), "a"))
         if fault in ("kill-node", "two-nodes"):
             down = [n] + [n % 3 + 1] * (fault == "two-nodes")
             [(rig.nodes[k].kill(), rig.nodes[k].wait()) for k in down], time.sleep(chance.uniform(1, 7)), [rig.node(k) for k in down]
@@ -93,6 +102,8 @@ def test(rig):
             late, latest[meter] = late + [(meter, fcnt)] * (rank[meter, fcnt] < latest.get(meter, -1)), max(rank[meter, fcnt], latest.get(meter, -1))
         lost, twice = sorted(set(feed.values()) - {e[:2] for e in events}), len(live) - len(set(live))
         print("  %s: %d events, %d in doubt at the end, %d lost %s, %d twice, %d out of order %s" % (name, len(events), len(doubted[name]), len(lost), lost[:5], twice, len(late), late[:5]))
+        for meter, fcnt in lost[:5] * (name == "server"):
+            print("    the server's frames around it:", [f for f in server.frames if f[0] == meter and abs(f[1] - fcnt) <= 3])
         wrong = wrong or lost or twice or name == "discards" and doubted[name] or name in ("kafka", "mqtt") and late
     return wrong, "seed %d, %d readings in %d shards, faults %s, stuck %s, exits %s" % (seed, total, len({s for s, _ in feed}), dict(faults), stuck, exits)
 
