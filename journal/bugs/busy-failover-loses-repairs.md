@@ -14,7 +14,7 @@ To send them all again would add work to busy nodes just as they lose one. A sec
 
 **What it costs.** After such a failover, the unexplained copies of about ten seconds are searched again. The script has 3,000 hopeless copies a second and its nodes share three cores, and there the passes took about 140 s.
 
-**What is left.** By the code, a copy that looks foreign is sent only once even by a calm pool, and that makes no pass owed. Otherwise every failover would have all noise searched again.
+**Copies that look foreign** make no pass owed, or every failover would have all noise searched again. A calm pool [sends them again](foreign-copy-misses-new-gatherer.md).
 
 **Tests.** `TestRepairsOutlastAFailoverAmongBusyNodes` in the simulation fails in 10 of 10 seeds without the fix, and passes in all with it. `TestAPoolSaysWhenItsStraysDoNotFollowTheirGatherer` has the rule.
 `experiments/finds/testdata/passcheck/busy-failover-loses-repairs` now gets 600 of 600.

@@ -18,6 +18,8 @@ func newQueue(places int) queue { return queue{items: make([]item, places)} }
 
 func (q *queue) at(n uint32) *item { return &q.items[n&uint32(len(q.items)-1)] }
 
+func (q *queue) halfFull() bool { return q.tail-q.head >= uint32(len(q.items)/2) }
+
 // push reports false if the queue is full.
 func (q *queue) push(due time.Duration, c *Copy) bool {
 	if q.tail-q.head == uint32(len(q.items)) {

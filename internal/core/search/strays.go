@@ -108,7 +108,9 @@ func (p *Pool) sendStrays(now time.Duration) {
 				p.cfg.SeekElsewhere(p.stray(c))
 			}
 			p.sendStray(c)
-			if !c.foreign() && (!p.calm() || !p.strays.push(now+patience, c)) {
+			// Those that look foreign are mostly noise, so they leave the others room, and make no second pass owed.
+			looksAgain := p.calm() && (!c.foreign() || !p.strays.halfFull()) && p.strays.push(now+patience, c)
+			if !looksAgain && !c.foreign() {
 				p.unfollowed.heldUntil = max(p.unfollowed.heldUntil, c.arrived+timing.Hold)
 			}
 		}
