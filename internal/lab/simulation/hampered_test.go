@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/lab/sim"
 )
@@ -90,6 +91,79 @@ func TestRepairsOutlastAFailoverAmongBusyNodes(t *testing.T) {
 		c.wait(10 * time.Second)
 		k.awaitReadings(len(k.sent))
 	})
+}
+
+// Each frame's first copy has lost its end and a byte of its address, and so looks foreign. Its sibling comes after the death.
+func TestCopiesThatLookForeignFollowTheirGatherer(t *testing.T) {
+	for id := uint32(1); id <= 3; id++ { // one of which gathers the frames' channel
+		t.Run(nodeName(id), func(t *testing.T) {
+			withPairs(t, func(k *secondChance, _ func(time.Duration)) {
+				for _, tx := range k.sent {
+					var first []byte
+					for first == nil || tx.layout.Marks(first).Count() > tx.layout.Chunks()/2 { // or it would not travel at all
+						first = k.garbled(tx, len(tx.frame)-16, len(tx.frame))
+						first[0] ^= byte(1 + k.IntN(255))
+					}
+					k.hear(0, tx, first, 0)
+					k.hear(1, tx, k.garbled(tx, 10, 26), 1500*ms)
+				}
+				k.wait(time.Second)
+				k.machine(id).kill()
+				k.wait(timing.HoldAtMost + 2*time.Second)
+			})
+		})
+	}
+}
+
+// The ends of the link each hold one copy of a pair, with a damaged address. So only their gatherer has candidates, and sees that those get no answer.
+func TestRepairsOutlastAShardThatWaitsBesideACutLink(t *testing.T) {
+	scenario(t, 25, func(s *shape) { quietUndamagedFleet(s); s.nodes, s.size, s.shards, s.deadAfter = 7, 3, 7, time.Hour }, func(c *cluster) {
+		k := c.newSecondChance(sim.AddrPrefix)
+		k.importKeys()
+		c.wait(15 * time.Second) // for the keys' own pass and sweep
+		k.awaitReadings(0)
+		shardOf := func(tx *transmission, data []byte) int { return c.shardMap().OfAddr(tx.layout.NwkAddr(data)) }
+		waiting := shardOf(k.sent[0], k.sent[0].frame)
+		k.sent = slices.DeleteFunc(k.sent, func(tx *transmission) bool { return shardOf(tx, tx.frame) != waiting })
+		dead := c.topology().Shards[waiting].Nodes[:2]
+		ends, holding := c.leadersApart(dead)
+		c.withoutMajority(func() {
+			c.sever(ends[0], ends[1])
+			c.wait(15 * time.Second)
+			c.machine(dead[0]).kill()
+			c.machine(dead[1]).kill()
+			c.wait(15 * time.Second) // by when the changes of the ways no longer count
+			for _, tx := range k.sent {
+				for i, from := range []int{6, 26} {
+					data := tx.frame
+					for shardOf(tx, data) != holding[i] || len(k.candidates(tx, data, repair.NoMeters())) > 0 {
+						data = k.garbled(tx, from, from+16)
+						data[i] ^= byte(1 + c.IntN(255))
+					}
+					k.hear(i, tx, data, 0)
+				}
+			}
+			c.wait(timing.HoldAtMost + 5*time.Second)
+		})
+		k.awaitReadings(len(k.sent))
+	})
+}
+
+// leadersApart draws two shards and their leaders, of which neither holds the other's shard. Both shards can do without two nodes.
+func (c *cluster) leadersApart(without []uint32) (leaders [2]*machine, shards [2]int) {
+	placed := c.topology().Shards
+	for range 10_000 {
+		leaders, shards = [2]*machine{c.anyMachine(), c.anyMachine()}, [2]int{c.IntN(len(placed)), c.IntN(len(placed))}
+		suits := func(i int) bool {
+			holds := func(id uint32) bool { return slices.Contains(placed[shards[i]].Nodes, id) }
+			stays := !slices.Contains(without, leaders[i].id) && (!holds(without[0]) || !holds(without[1]))
+			return stays && leaders[i].life.node.Router().Leads(shards[i]) && !holds(leaders[1-i].id)
+		}
+		if suits(0) && suits(1) {
+			return leaders, shards
+		}
+	}
+	panic(violation("no two leaders are apart"))
 }
 
 func TestAFailoverMakesNoSecondPassOwed(t *testing.T) {

@@ -30,6 +30,7 @@ func (v *View) FindGoBetween(peers []uint32, alive map[uint32]*control.Beacon) (
 		}
 	}
 	v.goBetween.Store(chosen)
+	v.vouched.Store(alive[chosen].GetGoBetween())
 	for _, shard := range v.Map().Live() {
 		if silent(v.Leader(shard).Node) {
 			return false

@@ -74,8 +74,8 @@ func (h *hampers) inForce(now time.Duration) bool { return now < time.Duration(h
 // watchSearch is for Pulse's goroutine.
 func (r *Router) watchSearch(now time.Duration) {
 	if now-r.hampers.lookedAt >= timing.Watch {
-		// No beacon tells of a leader behind a cut link, but a go-between reaches it.
-		leaderless := slices.ContainsFunc(r.Map().Live(), func(shard int) bool { return !r.Reachable(shard) }) && !r.HasDetour()
+		// No beacon tells of a leader behind a cut link, so only a go-between's word shows that there is one.
+		leaderless := slices.ContainsFunc(r.Map().Live(), func(shard int) bool { return !r.Reachable(shard) }) && !r.vouched.Load()
 		r.hampers.look(now, outlook{unanswered: r.Unanswered(), leaderless: leaderless, shut: r.AnyShut(), reroutes: r.Reroutes()})
 	}
 }

@@ -36,9 +36,11 @@ type View struct {
 	leaders atomic.Pointer[[]route.Leader] // by group, up to the last that has one
 	// goBetween is a peer that reaches the leaders that this node does not; or 0.
 	goBetween atomic.Uint32
-	living    atomic.Pointer[[]uint32]
-	reach     atomic.Pointer[reach]
-	rerouted  func() // may be nil
+	// vouched says that it has just heard from every shard's leader. A mere bridge need not have.
+	vouched  atomic.Bool
+	living   atomic.Pointer[[]uint32]
+	reach    atomic.Pointer[reach]
+	rerouted func() // may be nil
 }
 
 func newView(self uint32, top func() *api.Topology, m *mesh.Mesh) *View {
