@@ -1,10 +1,12 @@
 package replica_test
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 
 	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/replica"
 )
 
@@ -75,6 +77,23 @@ func TestAParentKeepsThatEntryThoughItsOwnLogIsTooLongToCarry(t *testing.T) {
 		n.recorders[0].withholds.Store(false)
 	}
 	c.awaitShortLogs()
+}
+
+// The other group writes more than the disk is said to hold.
+func TestTheLogStaysWithinTheDiskBesideAParentThatIsTooLongToCarry(t *testing.T) {
+	t.Parallel()
+	c := missedSplit(t, smallDisk/4)
+	for len(c.acked[1]) < 2*smallDisk/(8<<10) {
+		c.await("a leader takes proposals", func() bool { return c.tryWrite(1, 16, 8<<10) })
+	}
+	knownbug.Expect(t, "waiting-group-pins-the-log", func() error {
+		for id, n := range c.nodes {
+			if size := n.Health().LogBytes; size > smallDisk {
+				return fmt.Errorf("node %d has a log of %d bytes, for a disk of %d", id, size, smallDisk)
+			}
+		}
+		return nil
+	})
 }
 
 // splitAt has group 0 begin its child again when it replays the entry with a number.

@@ -12,4 +12,8 @@ By the code, that is node 1 for those shards, which they take for fit by hearsay
 
 **Right.** A node that is marked dead sheds its groups to any usable voter, and then to a node that the metadata group's leader hears.
 
-**Script.** `experiments/finds/testdata/core4/cut-links-stop-commands`.
+**Tickets.** Another tester read in the code that such cuts leave no node giving tickets. The simulation confirms it: none of the five gave one before `--dead-after`. One did long after it, and its import still failed. So that lead is this bug.
+
+**No fix was tried.** It needs a change in how leaders are chosen, or a detour for commands, and neither could be tested well enough before the release.
+
+**Tests.** `experiments/finds/testdata/core4/cut-links-stop-commands` and the simulation's `TestCommandsOutlastCutsAtTwoNodesOfFive` are expected to fail.

@@ -10,6 +10,6 @@
 
 **Cost.** It is now the link to the leader, and not the quickest one, whose round trip beyond 0.4 s delays a call's first command. Above 32 nodes, probes are rare enough to add up to a few tenths of a second.
 
-**What remains.** Nodes that are cut off together serve the holder in a shard of which they are a majority. To refuse that, every call would need the metadata group, without which shards must go on. The manual says so.
+**What remains.** Nodes that are cut off together serve the holder in a shard of which they are a majority. To refuse that, every call would need the metadata group, without which shards must go on. That is [cut-off-majority-serves-revoked](cut-off-majority-serves-revoked.md).
 
 **Test.** `test/commands`: `TestARevocationHoldsOnTwoNodesThatComeBackTogether`.

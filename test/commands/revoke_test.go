@@ -2,6 +2,7 @@ package commands_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 )
 
@@ -146,4 +148,54 @@ func TestARevocationHoldsOnTwoNodesThatComeBackTogether(t *testing.T) {
 	if slices.ContainsFunc(must(s.admin.Topology(s.oneStep())).Revoked, func(r *api.Revocation) bool { return strings.Contains(r.Identity, "victim") }) {
 		t.Fatal("a revoked admin changed the cluster")
 	}
+}
+
+// The two that were away know nothing of the revocation, and see just what an outage of the other three looks like.
+func TestARevocationHoldsOnNodesThatAreCutOffTogether(t *testing.T) {
+	s := newSiteOf(t, 5)
+	top := must(s.admin.Topology(s.oneStep()))
+	var away, others []*localcluster.Node
+	for _, n := range s.Nodes() {
+		if slices.Contains(top.Metadata.Nodes, n.ID) {
+			others = append(others, n)
+		} else {
+			away = append(away, n)
+		}
+	}
+	shard := slices.IndexFunc(top.Shards, func(p *api.Placement) bool {
+		return slices.Contains(p.Nodes, away[0].ID) && slices.Contains(p.Nodes, away[1].ID)
+	})
+	if shard < 0 {
+		t.Fatal("the two are a majority of no shard")
+	}
+	must(s.admin.Register(s.oneStep(), "billing"))
+	fleet := s.register(100)
+	s.transmit(s.station(s.credential("station:"+gateway), client.StationOptions{}), 0, fleet...)
+	s.delivered(len(fleet))
+	former := must(client.New(s.credential("admin:former"), client.Options{Servers: []string{away[0].Address, away[1].Address}}))
+	s.Cleanup(former.Close)
+	for _, n := range away {
+		s.check(n.Stop(s.oneStep()))
+	}
+	s.run("credential revoke admin former")
+	for _, n := range others {
+		n.Kill()
+	}
+	for _, n := range away {
+		s.check(n.Start())
+	}
+	knownbug.Expect(t, "cut-off-majority-serves-revoked", func() error {
+		var err error
+		await.Until(s, "an answer", func() bool {
+			err = former.Confirm(s.oneStep(), "billing", client.Cursors{uint32(shard): 1})
+			return status.Code(err) != codes.Unavailable
+		})
+		if err == nil {
+			return errors.New("a revoked admin has confirmed a reading in billing's name")
+		}
+		if status.Code(err) != codes.Unauthenticated {
+			t.Fatal(err)
+		}
+		return nil
+	})
 }

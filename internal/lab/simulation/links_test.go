@@ -226,3 +226,46 @@ func TestVerdictsOutlastLossBesideADeadNode(t *testing.T) {
 		return nil
 	})
 }
+
+// The trouble is at nodes 1 and 4, but every node is an end of a cut link.
+func TestCommandsOutlastCutsAtTwoNodesOfFive(t *testing.T) {
+	long.Skip(t)
+	t.Parallel()
+	knownbug.Expect(t, "cut-links-stop-commands", func() (wrong error) {
+		c := newCluster(1)
+		c.nodes, c.size, c.shards, c.rate = 5, 5, 10, 3
+		tryEachNode := func() (tickets, imports int) {
+			request := &api.PutMetersRequest{Meters: []*api.Meter{listing(1<<32, c.newSession())}}
+			for _, m := range c.machines {
+				c.do("an import", func() {
+					admin := api.NewAdminClient(channel{c.clients, m.id, operator})
+					if ticket, err := admin.GetTicket(c.ctx, &api.GetTicketRequest{}); err == nil {
+						tickets, request.Ticket = tickets+1, ticket.Ticket
+						if _, err := admin.PutMeters(c.ctx, request); err == nil {
+							imports++
+						}
+					}
+				})
+			}
+			return tickets, imports
+		}
+		if err := c.run(func() {
+			c.wait(5 * time.Second) // for the leaders to be balanced
+			if _, imports := tryEachNode(); imports == 0 {
+				c.fail("no import succeeds while all links are sound")
+			}
+			for _, link := range [][2]uint32{{1, 2}, {1, 3}, {4, 5}} {
+				c.sever(c.machine(link[0]), c.machine(link[1]))
+			}
+			c.wait(5 * time.Second)
+			early, _ := tryEachNode()
+			c.wait(3 * c.deadAfter)
+			if late, imports := tryEachNode(); imports == 0 {
+				wrong = fmt.Errorf("%d nodes gave tickets before --dead-after and %d long after it, when every import still failed", early, late)
+			}
+		}); err != nil {
+			t.Fatal(err)
+		}
+		return wrong
+	})
+}

@@ -13,6 +13,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/ops/backup/place"
 )
 
@@ -93,6 +94,19 @@ func TestTheLastGoodBackupStaysHoweverOld(t *testing.T) {
 	fresh := s.add(0)
 	s.rot(fresh)
 	s.wantLeft(whole, holed, fresh)
+}
+
+func TestNoBackupOutlastsAnErasureByADay(t *testing.T) {
+	s := newShelf(t)
+	before := s.add(3 * day)
+	s.erase(2 * day)
+	knownbug.Expect(t, "last-backup-outlasts-erasure", func() error {
+		must(0, (&expiry{s.Shelf, map[string]bool{}}).run(s.Context(), s.now))
+		if slices.ContainsFunc(must(s.Contents(s.Context())).Backups, func(b Stored) bool { return b.Name == before }) {
+			return errors.New("two days after an erasure, a backup from before it is still there")
+		}
+		return nil
+	})
 }
 
 func TestNothingGoesIfNoBackupIsGood(t *testing.T) {
