@@ -2018,7 +2018,9 @@ type SettingsChange struct {
 	Length   bool `protobuf:"varint,5,opt,name=length,proto3" json:"length,omitempty"`
 	Interval bool `protobuf:"varint,6,opt,name=interval,proto3" json:"interval,omitempty"`
 	// From the fifth level on: it is the meter's current session, so it takes them all, and the frame's version, as from a put.
-	AsPut         bool `protobuf:"varint,7,opt,name=as_put,json=asPut,proto3" json:"as_put,omitempty"`
+	AsPut bool `protobuf:"varint,7,opt,name=as_put,json=asPut,proto3" json:"as_put,omitempty"`
+	// From the sixth level on, and in place of settings: a replaced session takes these formats beside its own, if they fit.
+	Beside        *api.Meter `protobuf:"bytes,8,opt,name=beside,proto3" json:"beside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2100,6 +2102,13 @@ func (x *SettingsChange) GetAsPut() bool {
 		return x.AsPut
 	}
 	return false
+}
+
+func (x *SettingsChange) GetBeside() *api.Meter {
+	if x != nil {
+		return x.Beside
+	}
+	return nil
 }
 
 type ExternalID struct {
@@ -4156,7 +4165,7 @@ const file_command_proto_rawDesc = "" +
 	"\n" +
 	"AS_DORMANT\x10\x02\"I\n" +
 	"\tConfigure\x12<\n" +
-	"\achanges\x18\x01 \x03(\v2\".reweave.control.v1.SettingsChangeR\achanges\"\xe8\x01\n" +
+	"\achanges\x18\x01 \x03(\v2\".reweave.control.v1.SettingsChangeR\achanges\"\x93\x02\n" +
 	"\x0eSettingsChange\x120\n" +
 	"\x03ref\x18\x01 \x01(\v2\x1e.reweave.control.v1.SessionRefR\x03ref\x12-\n" +
 	"\bsettings\x18\x02 \x01(\v2\x11.reweave.v1.MeterR\bsettings\x12\x16\n" +
@@ -4164,7 +4173,8 @@ const file_command_proto_rawDesc = "" +
 	"\x04type\x18\x04 \x01(\bR\x04type\x12\x16\n" +
 	"\x06length\x18\x05 \x01(\bR\x06length\x12\x1a\n" +
 	"\binterval\x18\x06 \x01(\bR\binterval\x12\x15\n" +
-	"\x06as_put\x18\a \x01(\bR\x05asPut\"e\n" +
+	"\x06as_put\x18\a \x01(\bR\x05asPut\x12)\n" +
+	"\x06beside\x18\b \x01(\v2\x11.reweave.v1.MeterR\x06beside\"e\n" +
 	"\n" +
 	"ExternalID\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x0e\n" +
@@ -4471,36 +4481,37 @@ var file_command_proto_depIdxs = []int32{
 	15, // 61: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
 	8,  // 62: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
 	46, // 63: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
-	16, // 64: reweave.control.v1.WriteIDs.ids:type_name -> reweave.control.v1.ExternalID
-	16, // 65: reweave.control.v1.WriteIDs.drop_bearers:type_name -> reweave.control.v1.ExternalID
-	16, // 66: reweave.control.v1.WriteIDs.add_bearers:type_name -> reweave.control.v1.ExternalID
-	8,  // 67: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
-	8,  // 68: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
-	21, // 69: reweave.control.v1.Erase.keys:type_name -> reweave.control.v1.ErasedKey
-	46, // 70: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
-	47, // 71: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
-	27, // 72: reweave.control.v1.ColdKeys.former_keys:type_name -> reweave.control.v1.FormerKey
-	8,  // 73: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
-	48, // 74: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	8,  // 75: reweave.control.v1.Result.heard:type_name -> reweave.control.v1.SessionRef
-	0,  // 76: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	8,  // 77: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	49, // 78: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	48, // 79: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	50, // 80: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	51, // 81: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	8,  // 82: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	8,  // 83: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
-	19, // 84: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
-	28, // 85: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
-	16, // 86: reweave.control.v1.Result.external_ids:type_name -> reweave.control.v1.ExternalID
-	21, // 87: reweave.control.v1.Result.erased_keys:type_name -> reweave.control.v1.ErasedKey
-	38, // 88: reweave.control.v1.LateAnswers.answers:type_name -> reweave.control.v1.LateAnswer
-	89, // [89:89] is the sub-list for method output_type
-	89, // [89:89] is the sub-list for method input_type
-	89, // [89:89] is the sub-list for extension type_name
-	89, // [89:89] is the sub-list for extension extendee
-	0,  // [0:89] is the sub-list for field type_name
+	46, // 64: reweave.control.v1.SettingsChange.beside:type_name -> reweave.v1.Meter
+	16, // 65: reweave.control.v1.WriteIDs.ids:type_name -> reweave.control.v1.ExternalID
+	16, // 66: reweave.control.v1.WriteIDs.drop_bearers:type_name -> reweave.control.v1.ExternalID
+	16, // 67: reweave.control.v1.WriteIDs.add_bearers:type_name -> reweave.control.v1.ExternalID
+	8,  // 68: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
+	8,  // 69: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
+	21, // 70: reweave.control.v1.Erase.keys:type_name -> reweave.control.v1.ErasedKey
+	46, // 71: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
+	47, // 72: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
+	27, // 73: reweave.control.v1.ColdKeys.former_keys:type_name -> reweave.control.v1.FormerKey
+	8,  // 74: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
+	48, // 75: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	8,  // 76: reweave.control.v1.Result.heard:type_name -> reweave.control.v1.SessionRef
+	0,  // 77: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	8,  // 78: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	49, // 79: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	48, // 80: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	50, // 81: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	51, // 82: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	8,  // 83: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	8,  // 84: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
+	19, // 85: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
+	28, // 86: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
+	16, // 87: reweave.control.v1.Result.external_ids:type_name -> reweave.control.v1.ExternalID
+	21, // 88: reweave.control.v1.Result.erased_keys:type_name -> reweave.control.v1.ErasedKey
+	38, // 89: reweave.control.v1.LateAnswers.answers:type_name -> reweave.control.v1.LateAnswer
+	90, // [90:90] is the sub-list for method output_type
+	90, // [90:90] is the sub-list for method input_type
+	90, // [90:90] is the sub-list for extension type_name
+	90, // [90:90] is the sub-list for extension extendee
+	0,  // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }

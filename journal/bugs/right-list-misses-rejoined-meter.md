@@ -8,4 +8,7 @@
 
 **The cause.** `plan` in `internal/core/registry/store.go` passes a correction on only `if isLive(row)`, which is when the put names a session that the cluster already has. A put that brings a new session corrects neither the one that it replaces nor older ones. The next import finds the current session right, so `changeToFollow` has nothing to pass on. By the code, the same holds for a list that was corrected before the upgrade was final, and is imported again afterwards.
 
-**Test.** The script of this name.
+**The fix.** Once a call has marked the sessions that it replaces, each of them that has had no reading gets the meter's formats beside its own (level 6). That goes by the rows and not by what the call changed, so the repeat of a failed call does it too.
+To replace the old formats, as a correction of the same session does, was not chosen. New firmware that comes with a join looks just the same, and would then lose the backlog of a session that had yet to be heard. For that reason a session with no room for both sets stays as it is, and needs `meters set`.
+
+**Tests.** `TestTheRightListReachesTheSessionThatItReplaces` in `internal/core/registry` fails without the fix, and `TestFirmwareThatComesWithAJoinSparesTheBacklogOfAnUnheardSession` guards the other side. The script of this name showed it first.

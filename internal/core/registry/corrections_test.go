@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/leader"
@@ -44,6 +46,47 @@ func TestACorrectedHeaderReachesTheFramesFromBeforeAJoin(t *testing.T) {
 			}
 			if err != nil || c.readings() != 5 || states(t, g)[1] != superseded {
 				t.Errorf("%s, failing after %d commands: %v, %d of 5 readings, and %v", name, commands, err, c.readings(), states(t, g))
+			}
+		}
+	}
+}
+
+// The list that brings the join has port 1, as the frames do. Its first try fails after any number of commands.
+func TestTheRightListReachesTheSessionThatItReplaces(t *testing.T) {
+	for name, wrong := range map[string]*api.Meter{
+		"port": leanJoin(1, 9), "length": with(leanJoin(1, 1), &api.Meter{ReadingBytes: 17}), "no profile": joined(1, 1),
+	} {
+		for commands := range 16 {
+			c, g := newCluster(16)
+			c.keepFrames()
+			mustPut(t, g, proto.CloneOf(wrong))
+			c.hear(t, g, joined(1, 1), 100, 0, 1, 2)
+			right := func() *api.Meter { return with(leanJoin(2, 1), &api.Meter{ReadingBytes: uint32(len(payloadOf(0)))}) }
+			c.left = commands
+			_, _ = put(t, g, right())
+			c.left = -1
+			mustPut(t, g, right())
+			for range 5 {
+				c.pass(t, time.Second)
+			}
+			if c.readings() != 3 {
+				t.Errorf("%s, failing after %d commands: %d of 3 readings", name, commands, c.readings())
+			}
+		}
+	}
+}
+
+func TestFirmwareThatComesWithAJoinSparesTheBacklogOfAnUnheardSession(t *testing.T) {
+	many := []*api.UplinkFormat{{ReadingBytes: 11}, {ReadingBytes: 12}, {ReadingBytes: uint32(len(payloadOf(0))), Fport: 1}}
+	for name, first := range map[string]*api.Meter{
+		"its usual format": leanJoin(1, 1), "its last one": with(leanJoin(1, 9), &api.Meter{ReadingBytes: 10, OtherFormats: many}),
+	} {
+		c, g := newCluster(3)
+		mustPut(t, g, first)
+		for port := range uint32(5) {
+			mustPut(t, g, with(leanJoin(2, 20+port), &api.Meter{OtherFormats: []*api.UplinkFormat{{ReadingBytes: 21}, {ReadingBytes: 22}}}))
+			if c.hear(t, g, joined(1, 1), 100, port) != 1 {
+				t.Errorf("%s is lost: %v", name, sessionsOf(t, g, 1))
 			}
 		}
 	}

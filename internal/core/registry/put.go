@@ -195,6 +195,9 @@ func (g Registry) tidy(ctx context.Context, meters []*api.Meter, listed enrolmen
 	_, err = g.inSessionShards(ctx, replaced, func(refs *control.SessionRefs) *control.Command {
 		return &control.Command{Op: &control.Command_Supersede{Supersede: refs}}
 	})
+	if err == nil {
+		err = g.configure(ctx, stored.formats)
+	}
 	if err != nil {
 		return err
 	}

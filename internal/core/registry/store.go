@@ -28,6 +28,8 @@ type storing struct {
 	// bequeathed is too, and has the trouble that each has handed on.
 	bequeathed map[name]*api.MeterTrouble
 	inArrears  map[uint64]bool // by meter
+	// formats are for the sessions that these replace, once they are marked as such.
+	formats []*control.SettingsChange
 }
 
 func (s storing) leftOut(ref *control.SessionRef) bool {
@@ -148,6 +150,7 @@ func (g Registry) store(ctx context.Context, meters []*api.Meter, listed enrolme
 		}
 	}
 	sessions, changes := s.plan(meters, listed, k)
+	s.formats = k.formatsForUnheard(listed)
 	s.expectedUntil = k.handOverSilences(sessions, listed, known)
 	s.inArrears, s.bequeathed = k.announceArrears(sessions, known), k.handOverTroubles(sessions, listed)
 	k.handOverTraces(sessions, listed)
@@ -250,6 +253,18 @@ func (k kin) replaced(listed enrolment) map[uint64][]*control.SessionRef {
 		}
 	}
 	return refs
+}
+
+// formatsForUnheard follows plan. It gives each meter's formats to its earlier sessions that have had no reading, since a wrong list may be why.
+func (k kin) formatsForUnheard(listed enrolment) (changes []*control.SettingsChange) {
+	for _, ref := range listed.earlier {
+		if row := k.rows[nameOf(ref)]; isLive(row) && row.LastDay == 0 {
+			if c := changeFrom(row, complete(&api.Meter{}, k.settings[ref.DevEui]).Meter); c.GetHeader() || c.GetLength() {
+				changes = append(changes, &control.SettingsChange{Ref: refToSession(ref.DevEui, row), Beside: c.Settings})
+			}
+		}
+	}
+	return changes
 }
 
 // mends reports whether a completed meter has anything new for its session, which a later one has replaced. Only

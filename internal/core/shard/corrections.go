@@ -66,3 +66,22 @@ func (c corrections) configureReplaced(r table.Row, change *control.SettingsChan
 	}
 	return ok
 }
+
+// addFormats gives a replaced session its successor's formats. Nothing tells a corrected list from new firmware
+// that came with the join, so it loses none of its own, and is left as it is if there is no room for both.
+func (c corrections) addFormats(r table.Row, successor *api.Meter) {
+	m := c.sessions.At(r)
+	if !c.level.Has(levels.Corrections) || !m.Live() || !m.Is(record.Superseded) {
+		return
+	}
+	own := sessions.Unrefuted(c.sessions, r)
+	given, ok := c.sessions.KindFor(m, successor, sessions.Keeps{Type: true, Interval: true})
+	if !ok {
+		return
+	}
+	both := own.Beside(c.sessions, r, successor, given, false)
+	if kind, ok := c.sessions.KindFor(m, both, sessions.Keeps{Type: true, Length: true, Interval: true}); ok && kind != m.Kind() && own.Outlast(c.sessions, r, both, kind, true) {
+		c.sessions.Configure(r, both, kind, true)
+		c.sessionChanged(r)
+	}
+}

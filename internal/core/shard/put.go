@@ -272,6 +272,9 @@ func (l *lifecycle) configure(changes []*control.SettingsChange) *control.Result
 		if ok && l.sessions.At(r).Live() {
 			l.accounts.Schedule.Arrears().Adopt(r, c.Ref.GetArrears(), l.nowMs)
 		}
+		if ok && c.GetBeside() != nil {
+			corrections{l}.addFormats(r, c.Beside)
+		}
 		if ok && c.Settings != nil && !(corrections{l}).configureReplaced(r, c, room) {
 			return sessions.ErrTooManyKinds
 		}

@@ -25,6 +25,9 @@ func ProvedOf(s *Store, r table.Row) (proved Proved) {
 	return proved
 }
 
+// Unrefuted returns all the formats of a live session, since frames that are yet to come may need any.
+func Unrefuted(s *Store, r table.Row) Proved { return s.Ways().formatsOf(nil, s.At(r)) }
+
 // Outlast reports whether a session would still have them all after a Configure.
 func (p Proved) Outlast(s *Store, r table.Row, meter *api.Meter, kind uint16, keepHeader bool) bool {
 	trial := slices.Clone(s.At(r))
