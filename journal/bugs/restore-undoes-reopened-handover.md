@@ -8,4 +8,8 @@
 
 **The cause.** The table's readings lie below the backup's handover, so `Witnessing.Add` finds their counters closed, and calls `closeWitnessed`. `Sets.Close` in `internal/core/shard/counters/counters.go` begins with `settleHandover`, which takes away the mark that `HandOverAgain` needs. Yet a store's reading from below a handover proves that the lost cluster had reopened it. `lowerCounter` then does nothing, and nothing tells the operator.
 
-**Test.** The script of this name.
+**The fix.** A store's reading whose counter only a handover has closed in the backup opens that handover again, from that counter on, before the restore closes it. While the handover is open to kept frames, such a reading may be one of those. It is then listed as taken, as in a running cluster, and the mark stays, so that repeating the correction opens what lies above it.
+
+**Limit.** Counters between the right handover and a meter's first stored reading stay closed once that reading's counter is. Only a backlog that comes out of order needs them.
+
+**Tests.** All five cases of `TestARestoreKeepsTheCorrectionOfAHandover` in `internal/core/shard` fail without the fix. The script of this name showed it first.

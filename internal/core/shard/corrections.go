@@ -39,10 +39,21 @@ func (c corrections) lowerCounter(r table.Row, m *api.Meter) {
 	if !c.level.Has(levels.Corrections) || m.NextFcnt == 0 || m.CounterUnknown || m.InUse {
 		return
 	}
-	// Readings from below a horizon leave no trace in the row but their marks, which can look like a handover's. A handover sets no horizon.
-	if m.Handover && m.Reopen && c.accounts.Horizon(r) == 0 && counters.HandOverAgain(c.counters, r, m.NextFcnt, c.clock) || counters.Lower(c.counters, r, m.NextFcnt, c.clock) {
+	if m.Handover && m.Reopen && c.mayReopen(r) && counters.HandOverAgain(c.counters, r, m.NextFcnt, c.clock) || counters.Lower(c.counters, r, m.NextFcnt, c.clock) {
 		stats.AfterLowering(c.accounts, r, was, m.NextFcnt)
 		c.sessionChanged(r)
+	}
+}
+
+// mayReopen is false below a horizon, whose readings leave no trace in the row but their marks. Those can look like a handover's, which sets no horizon.
+func (c corrections) mayReopen(r table.Row) bool {
+	return c.level.Has(levels.Corrections) && c.accounts.Horizon(r) == 0
+}
+
+// repeatReopening corrects a backup's handover if a store has a reading from below it.
+func (c corrections) repeatReopening(r table.Row, witnessed uint32) {
+	if was := c.sessions.At(r).Next(); c.mayReopen(r) && counters.ReopenTo(c.counters, r, witnessed, c.clock) {
+		stats.AfterLowering(c.accounts, r, was, witnessed)
 	}
 }
 

@@ -220,6 +220,50 @@ func TestTheRightHandoverMendsOneThatWasTooHigh(t *testing.T) {
 	}
 }
 
+// The lost cluster corrected the handover after the backup, and the stores have two of the readings that followed.
+func TestARestoreKeepsTheCorrectionOfAHandover(t *testing.T) {
+	const right, wrong = 20_000, 30_000
+	for name, c := range map[string]struct {
+		first       uint32
+		consumers   []string
+		kept, again bool
+	}{
+		"by itself":                 {first: right},
+		"and its repeat":            {first: right, again: true},
+		"just below the wrong one":  {first: wrong - 20, again: true},
+		"for a consumer that lacks": {first: right, consumers: []string{"broker"}, again: true},
+		"while frames are kept":     {first: right, kept: true, again: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, m := newRig(t), reopenedAt(right)
+			if c.kept {
+				r.bring(newMeter(2, frame.Lean, 0), 0, 1, 100)
+				r.run(10 * time.Second)
+			}
+			r.put(newMeter(1, frame.Lean, wrong))
+			w := r.witness(c.consumers...)
+			for _, store := range []record.Stores{table1, topic1} {
+				w.Add(deliveryOf(m, c.first), store)
+				w.Add(deliveryOf(m, c.first+1), store)
+			}
+			w.Finish()
+			if r.lead(); c.again {
+				r.put(m)
+			}
+			for _, fcnt := range []uint32{right - 1, c.first, c.first + 1, c.first + 2, c.first + 3} {
+				r.bring(m, fcnt, 1, 100)
+			}
+			r.run(10 * time.Second)
+			want := []uint32{c.first, c.first + 1, c.first + 2, c.first + 3}
+			if c.consumers == nil {
+				want = want[2:]
+			}
+			r.wantCounters(m, want...)
+			r.must(r.state.Check())
+		})
+	}
+}
+
 func TestMarksThatLookLikeAHandoversOpenNothing(t *testing.T) {
 	r, m := newRig(t), listedAt(1000)
 	r.put(m)

@@ -131,6 +131,7 @@ func (s Restoring) meet(d Delivery) (rekeyed bool) {
 		sessionRows{&s.parts}.add(reading.Origin, 0, true)
 	}
 	for r := range s.rowsOf(reading) {
+		corrections{&s.lifecycle}.repeatReopening(r, d.FCnt)
 		rekeyed = s.doubtKey(r, d) || rekeyed
 	}
 	return rekeyed

@@ -202,9 +202,10 @@ func (s *Sets) takeOpen(r table.Row, f *Frame, clock time.Duration) {
 
 // Close keeps a counter from being delivered again, when a consumer is known to have its reading.
 func (s *Sets) Close(r table.Row, fcnt uint32, clock time.Duration) {
-	settleHandover(s, r)
-	if state, _ := s.keptOnlyOf(r).state(fcnt); state == OpenToKept {
+	if state, listed := s.keptOnlyOf(r).state(fcnt); state == OpenToKept {
 		s.takeKeptOnly(r, fcnt)
+	} else if !listed {
+		settleHandover(s, r)
 	}
 	if s.State(r, fcnt) == Open {
 		var unknownFrame [16]byte

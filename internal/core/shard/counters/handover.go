@@ -37,6 +37,16 @@ func NoteHandover(s *Sets, r table.Row) {
 // HandOverAgain opens a session's counters from one on, if that lies a whole window below those that
 // a handover has closed, and no reading has borne them out. It stops above any kept frame's reading. It reports whether it did.
 func HandOverAgain(s *Sets, r table.Row, next uint32, clock time.Duration) bool {
+	return handOverAgain(s, r, next, record.WindowBits, clock)
+}
+
+// ReopenTo is HandOverAgain for a counter that a lost cluster delivered. If only a handover
+// has closed it here, that cluster had corrected the handover, and had it and all above it open.
+func ReopenTo(s *Sets, r table.Row, delivered uint32, clock time.Duration) bool {
+	return s.State(r, delivered) == Forgotten && handOverAgain(s, r, delivered, 0, clock)
+}
+
+func handOverAgain(s *Sets, r table.Row, next, margin uint32, clock time.Duration) bool {
 	if !s.at(r).isOnlyHandedOver() {
 		return false
 	}
@@ -44,7 +54,7 @@ func HandOverAgain(s *Sets, r table.Row, next uint32, clock time.Duration) bool 
 	if taken := was.keptOnly.taken; len(taken) > 0 {
 		next = max(next, taken[len(taken)-1].to)
 	}
-	if !isFarBelow(next, append(was.open(), run{from: was.Next()})[0].from) {
+	if closedTo := append(was.open(), run{from: was.Next()})[0].from; closedTo-min(closedTo, next) <= margin {
 		return false
 	}
 	w := s.edit(r)
