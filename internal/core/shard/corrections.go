@@ -1,10 +1,13 @@
 package shard
 
 import (
+	"time"
+
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/counters"
+	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/stats"
@@ -55,6 +58,21 @@ func (c corrections) repeatReopening(r table.Row, witnessed uint32) {
 	if was := c.sessions.At(r).Next(); c.mayReopen(r) && counters.ReopenTo(c.counters, r, witnessed, c.clock) {
 		stats.AfterLowering(c.accounts, r, was, witnessed)
 	}
+}
+
+// repeatHandover closes a session's lower counters if it was new to the lost cluster, and only a store's readings have given it a row.
+func (c corrections) repeatHandover(p *putMeter) {
+	if !p.Handover || p.NextFcnt == 0 || !p.stored || p.live || p.hasOtherTrace() || !c.level.Has(levels.Corrections) || !c.onlyClosesCounters(p.row) {
+		return
+	}
+	var keptUntil time.Duration
+	if c.kept.Counts().Waiting > 0 {
+		keptUntil = c.clock + kept.AtMost
+	}
+	counters.HandOverBelow(c.counters, p.row, p.NextFcnt, func(fcnt uint32) bool {
+		_, listed := c.repeats.Lists(c.sessions.At(p.row), fcnt)
+		return listed
+	}, c.kept.End(), keptUntil, c.clock)
 }
 
 // configureReplaced changes a replaced session's header and length. If its readings have needed the old ones, it keeps

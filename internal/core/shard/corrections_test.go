@@ -264,6 +264,48 @@ func TestARestoreKeepsTheCorrectionOfAHandover(t *testing.T) {
 	}
 }
 
+// The meter was handed over at 1,000 after the backup, and the stores have its first two readings. Its next two were acknowledged.
+func TestAHandoverIsRepeatedAfterARestore(t *testing.T) {
+	const at = 1000
+	for name, c := range map[string]struct {
+		put       meter
+		consumers []string
+		kept      bool
+		want      []uint32
+	}{
+		"as it was":                     {put: newMeter(1, frame.Lean, at), want: []uint32{at + 2, at + 3}},
+		"from a later list":             {put: newMeter(1, frame.Lean, at+4), want: []uint32{at + 2, at + 3}},
+		"for a consumer that lacks":     {put: newMeter(1, frame.Lean, at), consumers: []string{"broker"}, want: []uint32{at, at + 1, at + 2, at + 3}},
+		"for it, from a later list":     {put: newMeter(1, frame.Lean, at+4), consumers: []string{"broker"}, want: []uint32{at, at + 1, at + 2, at + 3}},
+		"but for a frame that was kept": {put: newMeter(1, frame.Lean, at), kept: true, want: []uint32{at - 2, at + 2, at + 3}},
+		"not by an ordinary list":       {put: listedAt(at), want: []uint32{at - 1, at + 2, at + 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, m := newRig(t), c.put
+			if c.kept {
+				r.bring(m, at-2, 1, 100)
+				r.run(10 * time.Second)
+			}
+			w := r.witness(c.consumers...)
+			for _, store := range []record.Stores{table1, topic1} {
+				w.Add(deliveryOf(m, at), store)
+				w.Add(deliveryOf(m, at+1), store)
+			}
+			w.Finish()
+			r.lead()
+			r.put(m)
+			r.run(10 * time.Second)
+			r.elect()
+			for fcnt := range uint32(5) {
+				r.bring(m, at-1+fcnt, 1, 100)
+			}
+			r.run(10 * time.Second)
+			r.wantCounters(m, c.want...)
+			r.must(r.state.Check())
+		})
+	}
+}
+
 func TestMarksThatLookLikeAHandoversOpenNothing(t *testing.T) {
 	r, m := newRig(t), listedAt(1000)
 	r.put(m)

@@ -38,7 +38,11 @@ func (l *lifecycle) pastOf(m *api.Meter, archived *sessions.Tombstones) past {
 
 // isNew reports whether the cluster has never had the address and key, so that none of their counters has a reading.
 func (p *past) isNew() bool {
-	return !p.stored && len(p.liveOthers)+len(p.endedOthers) == 0 && p.recent == nil && p.archived == nil
+	return !p.stored && !p.hasOtherTrace()
+}
+
+func (p *past) hasOtherTrace() bool {
+	return len(p.liveOthers)+len(p.endedOthers) > 0 || p.recent != nil || p.archived != nil
 }
 
 // put adds sessions, brings ended ones back, and changes live ones.
@@ -156,6 +160,7 @@ func (l *lifecycle) putOne(p *putMeter, room sessions.Correction, result *contro
 			counters.NoteHandover(l.counters, r)
 		}
 	}
+	corrections{l}.repeatHandover(p)
 	change := keyChangeBy(l, r, p)
 	if p.live {
 		result.AppKeyChanges = l.appendAppKeyChange(result.AppKeyChanges, r, m)

@@ -90,5 +90,5 @@ func (p *putMeter) admission(l *lifecycle, oneIn int) admission {
 
 // wasSeen reports whether a session that is not live has had its keys here, or shares them with another. A restore's rows have had none.
 func (p *putMeter) wasSeen(l *lifecycle) bool {
-	return !p.live && (p.stored && sessions.NeedsListing(l.sessions.At(p.row)) || len(p.liveOthers)+len(p.endedOthers) > 0 || p.recent != nil || p.archived != nil)
+	return !p.live && (p.stored && sessions.NeedsListing(l.sessions.At(p.row)) || p.hasOtherTrace())
 }

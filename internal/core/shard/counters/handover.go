@@ -71,3 +71,23 @@ func handOverAgain(s *Sets, r table.Row, next, margin uint32, clock time.Duratio
 	}
 	return true
 }
+
+// HandOverBelow closes the counters below next in a row whose only closed ones are readings that a restore has found. listed says which
+// others it has found. It stops at the first of either kind, since the lost cluster had that open. They stay open to kept frames until keptUntil, if that is not 0.
+func HandOverBelow(s *Sets, r table.Row, next uint32, listed func(fcnt uint32) bool, keptBefore uint64, keptUntil, clock time.Duration) {
+	open := s.copyOf(r).open()
+	if len(open) == 0 || open[0].from > 0 {
+		return
+	}
+	next = min(next, open[0].to)
+	for fcnt := next; fcnt > 0 && !isFarBelow(fcnt-1, next); fcnt-- {
+		if listed(fcnt - 1) {
+			next = fcnt - 1
+		}
+	}
+	closed := closedBelow(next, false)
+	if keptUntil > 0 {
+		closed.keptOnly = keptOnly{to: next, before: keptBefore, until: keptUntil}
+	}
+	s.join(r, closed, keptBefore, clock)
+}
