@@ -886,8 +886,10 @@ type PutMetersResponse struct {
 	SharedFlagDevEuis []uint64 `protobuf:"fixed64,81,rep,packed,name=shared_flag_dev_euis,json=sharedFlagDevEuis,proto3" json:"shared_flag_dev_euis,omitempty"`
 	// Meters that have been stored with another AppSKey, and whose earlier frames wait for a put with app_s_key_since.
 	OldKeyDevEuis []uint64 `protobuf:"fixed64,82,rep,packed,name=old_key_dev_euis,json=oldKeyDevEuis,proto3" json:"old_key_dev_euis,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Meters that have been stored, but whose counters reopen could not open.
+	StillClosedDevEuis []uint64 `protobuf:"fixed64,83,rep,packed,name=still_closed_dev_euis,json=stillClosedDevEuis,proto3" json:"still_closed_dev_euis,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PutMetersResponse) Reset() {
@@ -1007,6 +1009,13 @@ func (x *PutMetersResponse) GetSharedFlagDevEuis() []uint64 {
 func (x *PutMetersResponse) GetOldKeyDevEuis() []uint64 {
 	if x != nil {
 		return x.OldKeyDevEuis
+	}
+	return nil
+}
+
+func (x *PutMetersResponse) GetStillClosedDevEuis() []uint64 {
+	if x != nil {
+		return x.StillClosedDevEuis
 	}
 	return nil
 }
@@ -5225,7 +5234,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\"U\n" +
 	"\x10PutMetersRequest\x12)\n" +
 	"\x06meters\x18\x01 \x03(\v2\x11.reweave.v1.MeterR\x06meters\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\fR\x06ticket\"\xff\x03\n" +
+	"\x06ticket\x18\x02 \x01(\fR\x06ticket\"\xb2\x04\n" +
 	"\x11PutMetersResponse\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\rR\x05added\x12\x18\n" +
 	"\arekeyed\x18\x02 \x01(\rR\arekeyed\x12\x14\n" +
@@ -5243,7 +5252,8 @@ const file_admin_proto_rawDesc = "" +
 	"\vperhaps_new\x18P \x01(\rR\n" +
 	"perhapsNew\x12/\n" +
 	"\x14shared_flag_dev_euis\x18Q \x03(\x06R\x11sharedFlagDevEuis\x12'\n" +
-	"\x10old_key_dev_euis\x18R \x03(\x06R\roldKeyDevEuis\"G\n" +
+	"\x10old_key_dev_euis\x18R \x03(\x06R\roldKeyDevEuis\x121\n" +
+	"\x15still_closed_dev_euis\x18S \x03(\x06R\x12stillClosedDevEuis\"G\n" +
 	"\tMixedKeys\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12!\n" +
 	"\rnew_app_s_key\x18\x02 \x01(\bR\n" +

@@ -18,4 +18,5 @@ func (r *PutMetersResponse) Add(more *PutMetersResponse) {
 	r.RemovedDevEuis = append(r.RemovedDevEuis, more.RemovedDevEuis...)
 	r.SharedFlagDevEuis = append(r.SharedFlagDevEuis, more.SharedFlagDevEuis...)
 	r.OldKeyDevEuis = append(r.OldKeyDevEuis, more.OldKeyDevEuis...)
+	r.StillClosedDevEuis = append(r.StillClosedDevEuis, more.StillClosedDevEuis...)
 }

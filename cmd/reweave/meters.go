@@ -211,7 +211,7 @@ func (c *metersPutCmd) put(ctx context.Context, mustExist bool) error {
 			c.say("%s has this session already", eui)
 		}
 		askAboutOldKeys(done.OldKeyDevEuis)
-		return c.conclude(countsOf(done))
+		return cmp.Or(c.conclude(countsOf(done)), notReopened(done))
 	})
 }
 

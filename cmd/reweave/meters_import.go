@@ -112,7 +112,8 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) (err er
 		c.say("Changed the AppSKey of %s. %s", english.Plural(int(done.AppKeysChanged), "meter", ""), correctAdvice)
 	}
 	nameTwins(done.Conflicts)
-	nameSharedFlags(done.SharedFlagDevEuis)
+	nameMeters(done.SharedFlagDevEuis, "its confirmed or adr would change, and it is not known whether its other formats change too")
+	nameMeters(done.StillClosedDevEuis, "its counters stay closed")
 	askAboutOldKeys(done.OldKeyDevEuis)
 	var refusal error
 	if client.StoredTheRest(err) {
@@ -134,7 +135,7 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) (err er
 	if len(done.Conflicts) > 0 {
 		return undone(fmt.Sprintf("all was imported but for %s: %s", english.Plural(len(done.Conflicts), "session", ""), twinRemedy))
 	}
-	return unsupported(list)
+	return cmp.Or(notReopened(done), unsupported(list))
 }
 
 func outcomeOf(list *meterlist.List, done *api.PutMetersResponse) object {
@@ -189,13 +190,23 @@ func nameTwins(conflicts []*api.KeyConflict) {
 	}
 }
 
-func nameSharedFlags(euis []uint64) {
+// nameMeters says the same of each of the first few.
+func nameMeters(euis []uint64, trouble string) {
 	for _, eui := range euis[:min(len(euis), meterlist.MaxProblems)] {
-		fmt.Fprintf(os.Stderr, "meter %s: its confirmed or adr would change, and it is not known whether its other formats change too\n", frame.EUI64(eui))
+		fmt.Fprintf(os.Stderr, "meter %s: %s\n", frame.EUI64(eui), trouble)
 	}
 	if more := len(euis) - meterlist.MaxProblems; more > 0 {
 		fmt.Fprintf(os.Stderr, "and %d more\n", more)
 	}
+}
+
+// notReopened fails if --reopen has left some meters' counters closed.
+func notReopened(done *api.PutMetersResponse) error {
+	if len(done.StillClosedDevEuis) == 0 {
+		return nil
+	}
+	return undone("--reopen could not open the counters of " + english.Plural(len(done.StillClosedDevEuis), "meter", "") +
+		", since the handover was made before the upgrade was final, or some counters may have had readings since: have such meters join again")
 }
 
 func (c *metersImportCmd) describe(list *meterlist.List, d meterlist.Defaults) {

@@ -9,9 +9,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/levels"
-	"fernmoor.example/reweave/internal/ops/meterlist"
 )
 
 // oldKeyFlags say which frames have the AppSKey that a session had before its present one.
@@ -49,11 +47,6 @@ func askAboutOldKeys(euis []uint64) {
 	if len(euis) == 0 {
 		return
 	}
-	for _, eui := range euis[:min(len(euis), meterlist.MaxProblems)] {
-		fmt.Fprintf(os.Stderr, "meter %s: any frames from before the change of its AppSKey wait, since they may have either key\n", frame.EUI64(eui))
-	}
-	if more := len(euis) - meterlist.MaxProblems; more > 0 {
-		fmt.Fprintf(os.Stderr, "and %d more\n", more)
-	}
+	nameMeters(euis, "any frames from before the change of its AppSKey wait, since they may have either key")
 	fmt.Fprintln(os.Stderr, "Give such a meter again with --old-key-wrong if it never used the old key, or with --old-key-until and the time at which it got the new one.")
 }

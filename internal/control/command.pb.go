@@ -3626,7 +3626,8 @@ type Result struct {
 	// put: the live sessions that it gave another AppSKey.
 	AppKeyChanges []*AppKeyChange `protobuf:"bytes,70,rep,name=app_key_changes,json=appKeyChanges,proto3" json:"app_key_changes,omitempty"`
 	// put: as in PutMetersResponse.
-	OldKeyDevEuis []uint64 `protobuf:"fixed64,74,rep,packed,name=old_key_dev_euis,json=oldKeyDevEuis,proto3" json:"old_key_dev_euis,omitempty"`
+	OldKeyDevEuis      []uint64 `protobuf:"fixed64,74,rep,packed,name=old_key_dev_euis,json=oldKeyDevEuis,proto3" json:"old_key_dev_euis,omitempty"`
+	StillClosedDevEuis []uint64 `protobuf:"fixed64,75,rep,packed,name=still_closed_dev_euis,json=stillClosedDevEuis,proto3" json:"still_closed_dev_euis,omitempty"`
 	// describe_former: one for each session.
 	Former []*Former `protobuf:"bytes,160,rep,name=former,proto3" json:"former,omitempty"`
 	// read_ids: the meters that have an id, and the bearers of the hashes.
@@ -3871,6 +3872,13 @@ func (x *Result) GetAppKeyChanges() []*AppKeyChange {
 func (x *Result) GetOldKeyDevEuis() []uint64 {
 	if x != nil {
 		return x.OldKeyDevEuis
+	}
+	return nil
+}
+
+func (x *Result) GetStillClosedDevEuis() []uint64 {
+	if x != nil {
+		return x.StillClosedDevEuis
 	}
 	return nil
 }
@@ -4295,8 +4303,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05began\x18\x05 \x01(\x04R\x05began\"D\n" +
 	"\x06Settle\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
-	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\xf0\n" +
-	"\n" +
+	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\xa3\v\n" +
 	"\x06Result\x125\n" +
 	"\x05heard\x18\xb6\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x05heard\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x14\n" +
@@ -4327,7 +4334,8 @@ const file_command_proto_rawDesc = "" +
 	"\boutdated\x18\x1f \x03(\v2\x1e.reweave.control.v1.SessionRefR\boutdated\x126\n" +
 	"\x06beside\x18  \x03(\v2\x1e.reweave.control.v1.SessionRefR\x06beside\x12H\n" +
 	"\x0fapp_key_changes\x18F \x03(\v2 .reweave.control.v1.AppKeyChangeR\rappKeyChanges\x12'\n" +
-	"\x10old_key_dev_euis\x18J \x03(\x06R\roldKeyDevEuis\x123\n" +
+	"\x10old_key_dev_euis\x18J \x03(\x06R\roldKeyDevEuis\x121\n" +
+	"\x15still_closed_dev_euis\x18K \x03(\x06R\x12stillClosedDevEuis\x123\n" +
 	"\x06former\x18\xa0\x01 \x03(\v2\x1a.reweave.control.v1.FormerR\x06former\x12B\n" +
 	"\fexternal_ids\x18\xc8\x01 \x03(\v2\x1e.reweave.control.v1.ExternalIDR\vexternalIds\x12\x14\n" +
 	"\x05epoch\x18G \x01(\rR\x05epoch\x12$\n" +

@@ -3967,6 +3967,17 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if len(m.StillClosedDevEuis) > 0 {
+		for iNdEx := len(m.StillClosedDevEuis) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StillClosedDevEuis[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StillClosedDevEuis)*8))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xda
+	}
 	if len(m.OldKeyDevEuis) > 0 {
 		for iNdEx := len(m.OldKeyDevEuis) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -6065,6 +6076,9 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if len(m.OldKeyDevEuis) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.OldKeyDevEuis)*8)) + len(m.OldKeyDevEuis)*8
+	}
+	if len(m.StillClosedDevEuis) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.StillClosedDevEuis)*8)) + len(m.StillClosedDevEuis)*8
 	}
 	if len(m.Children) > 0 {
 		l = 0
@@ -14999,6 +15013,58 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OldKeyDevEuis", wireType)
+			}
+		case 75:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.StillClosedDevEuis = append(m.StillClosedDevEuis, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.StillClosedDevEuis) == 0 {
+					m.StillClosedDevEuis = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.StillClosedDevEuis = append(m.StillClosedDevEuis, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field StillClosedDevEuis", wireType)
 			}
 		case 80:
 			if wireType == 0 {

@@ -8,4 +8,8 @@
 
 **The cause.** `putOne` in `internal/core/shard/put.go` marks a handover only from level 6 on, and `HandOverAgain` opens nothing without that mark. A put has no way to report a `reopen` that it did not carry out, whatever the reason.
 
-**Test.** The script of this name.
+**What was done.** A put now lists each meter whose counters `reopen` has left closed, for any reason. The command names them, and exits with 2. The manual says that the handover must be of level 6.
+
+**Why they stay closed.** A row of level 5 that a handover made is the same as one that came back from a recent tombstone, or was joined with another EUI's row that has since gone. Those have had readings below their counters, and nothing else remembers that. To open such a row could deliver a counter twice.
+
+**Tests.** `TestAHandoverFromBeforeTheSixthLevelIsSaidToStayClosed` in `internal/core/shard` checks the answer, and expects the loss. `TestAHandoverIsReopenedOnlyOnRequest` in `test/commands` checks the command. The script of this name shows the loss on real processes.

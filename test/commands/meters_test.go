@@ -183,4 +183,6 @@ func TestAHandoverIsReopenedOnlyOnRequest(t *testing.T) {
 	s.run(listAt(20000, "--handover --reopen"), "already known 1")
 	s.transmit(station, 20000, m)
 	s.delivered(1)
+	s.run(listAt(20000, "--handover --reopen"), "already known 1")
+	s.refused(listAt(10000, "--handover --reopen"), "could not open the counters of 1 meter")
 }

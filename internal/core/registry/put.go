@@ -303,5 +303,6 @@ func (e enrolment) count(s storing) *api.PutMetersResponse {
 		Added: counts[control.Standing_STANDING_ADDED], Rekeyed: counts[control.Standing_STANDING_REKEYED],
 		Known: counts[control.Standing_STANDING_KNOWN], Superseded: uint32(len(superseded)), SupersededDevEuis: superseded,
 		Pending: counts[control.Standing_STANDING_PENDING], Conflicts: s.conflicts, AppKeysChanged: uint32(len(s.appKeys)), OldKeyDevEuis: s.oldKeys,
+		StillClosedDevEuis: s.closed,
 	}
 }

@@ -21,6 +21,7 @@ type storing struct {
 	conflicts  []*api.KeyConflict
 	appKeys    []*control.AppKeyChange
 	oldKeys    []uint64 // the meters whose earlier frames wait for a word on their AppSKey
+	closed     []uint64 // the meters whose handovers could not be reopened
 	unlist     []*control.SessionRef
 	crowdedOut []*control.SessionRef // those whose addresses are full
 	// expectedUntil is for the references of the sessions that these replace.
@@ -294,6 +295,7 @@ func (s *storing) note(result *control.Result) {
 	s.unlist = slices.Concat(s.unlist, result.GetRefs(), result.GetOutdated())
 	s.appKeys = append(s.appKeys, result.GetAppKeyChanges()...)
 	s.oldKeys = append(s.oldKeys, result.GetOldKeyDevEuis()...)
+	s.closed = append(s.closed, result.GetStillClosedDevEuis()...)
 	twins := map[name]bool{}
 	for _, c := range result.GetConflicts() {
 		twins[name{eui: c.DevEui, addr: c.DevAddr}] = true

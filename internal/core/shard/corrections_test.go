@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func listedAt(next uint32) meter {
@@ -218,6 +221,25 @@ func TestTheRightHandoverMendsOneThatWasTooHigh(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAHandoverFromBeforeTheSixthLevelIsSaidToStayClosed(t *testing.T) {
+	r, m := (&rig{t: t, upTo: levels.Fifth}).start(), reopenedAt(20_000)
+	r.put(newMeter(1, frame.Lean, 30_000))
+	r.upTo = 0
+	r.elect()
+	r.run(time.Second)
+	result := r.ask(&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{m.Meter}}}})
+	if r.state.level != levels.Newest || !slices.Equal(result.StillClosedDevEuis, []uint64{m.DevEui}) {
+		t.Errorf("at level %d it answers %v", r.state.level, result)
+	}
+	knownbug.Expect(t, "handover-of-0.6-cannot-be-reopened", func() error {
+		r.bring(m, 20_000, 1, 100)
+		if r.run(10 * time.Second); len(r.readings) == 0 {
+			return errors.New("its next frame gives no reading")
+		}
+		return nil
+	})
 }
 
 // The lost cluster corrected the handover after the backup, and the stores have two of the readings that followed.

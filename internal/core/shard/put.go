@@ -167,7 +167,9 @@ func (l *lifecycle) putOne(p *putMeter, room sessions.Correction, result *contro
 	} else {
 		l.joinPast(r, m, &p.past)
 	}
-	corrections{l}.lowerCounter(r, m)
+	if (corrections{l}).lowerCounter(r, m); m.Handover && m.Reopen && counters.IsClosedFarAbove(&l.counters.View, r, m.NextFcnt) {
+		result.StillClosedDevEuis = append(result.StillClosedDevEuis, m.DevEui)
+	}
 	if p.awaitsArrears {
 		l.accounts.Schedule.Arrears().Await(r, l.nowMs)
 	}

@@ -72,6 +72,15 @@ func handOverAgain(s *Sets, r table.Row, next, margin uint32, clock time.Duratio
 	return true
 }
 
+// IsClosedFarAbove reports whether a counter a whole window above next is closed, and has no reading that is known of.
+func IsClosedFarAbove(v *View, r table.Row, next uint32) bool {
+	if !isFarBelow(next, v.at(r).Next()) {
+		return false
+	}
+	state := v.State(r, next+record.WindowBits)
+	return state == Forgotten || state == OpenToKept
+}
+
 // HandOverBelow closes the counters below next in a row whose only closed ones are readings that a restore has found. listed says which
 // others it has found. It stops at the first of either kind, since the lost cluster had that open. They stay open to kept frames until keptUntil, if that is not 0.
 func HandOverBelow(s *Sets, r table.Row, next uint32, listed func(fcnt uint32) bool, keptBefore uint64, keptUntil, clock time.Duration) {

@@ -25,12 +25,13 @@ def test(rig):
         say(rig.run("meters", "import", "fleet.csv", "--handover", "--reopen").stderr.strip())
         rig.ok("cluster", "finalize", "--yes")
         time.sleep(3)
-    answer = rig.load_list(None, "--handover", "--reopen").splitlines()[-1]
+    rig.write("right.csv", "dev_eui,dev_addr,nwk_s_key,app_s_key,next_fcnt,profile\n" + "".join(m.row() for m in meters))
+    answer = rig.run("meters", "import", "right.csv", "--handover", "--reopen")
     for m in meters * 3:
         rig.send(m)
     lacking = lambda: rig.judge(name_of(bytes.fromhex(json.loads(line)["payload"])) for line in rig.ok("tail", "--no-follow").splitlines())[0]
     until(lambda: not lacking(), 20)
-    return lacking(), "%d of the 90 readings after the correction did not come. The command exited with 0, and said: %s" % (len(lacking()), answer)
+    return lacking(), "%d of the 90 readings after the correction did not come. The command exited with %d, and said: %s" % (len(lacking()), answer.returncode, answer.stderr[-250:])
 
 
 main(test)
