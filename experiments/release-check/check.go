@@ -22,6 +22,7 @@ const (
 	late       = "late"
 	early      = "early"
 	diverged   = "diverged"
+	skipped    = "skipped"
 	unerased   = "unerased"
 	hidden     = "hidden"
 	unrepaired = "unrepaired"
@@ -35,6 +36,8 @@ const (
 	datingError = 2 * time.Second
 	// inHand is the longest that a scenario holds up a forwarder, which may then pass on a reading that has been erased.
 	inHand = 20 * time.Second
+	// lossMargin is how far a survivor may be behind when it is cut off, and a reader behind the nodes that are lost.
+	lossMargin = 2 * time.Second
 )
 
 // leastRecovered is the share of each case's transmissions with no clean copy that shows its mechanism to be at work.
@@ -48,10 +51,12 @@ type checker struct {
 	copies     [][]int          // by transmission
 	verdicts   [][]verdict      // by report
 	delivered  map[name]arrival // what any feed had, and the later one if two did
+	inLoss     map[name]bool    // what a feed gave during a loss
+	final      map[place]bool   // the readings that some replica had in the end
 }
 
 func index(r *record) *checker {
-	c := &checker{r, map[string][]string{}, map[name]int{}, map[string]int{}, make([][]int, len(r.Sent)), make([][]verdict, len(r.Reports)), map[name]arrival{}}
+	c := &checker{r, map[string][]string{}, map[name]int{}, map[string]int{}, make([][]int, len(r.Sent)), make([][]verdict, len(r.Reports)), map[name]arrival{}, map[name]bool{}, map[place]bool{}}
 	for i, t := range r.Sent {
 		if !t.Forged {
 			c.byName[t.Name], c.byStandard[string(t.Standard)] = i, i
@@ -63,10 +68,28 @@ func index(r *record) *checker {
 	for _, v := range r.Verdicts {
 		c.verdicts[v.Report] = append(c.verdicts[v.Report], v)
 	}
-	for _, a := range slices.Concat(r.Consumers["feed-first"].Got, r.Consumers["feed-second"].Got) {
-		c.delivered[a.Name] = a
+	for _, dir := range clusters {
+		for _, a := range r.Consumers["feed-"+dir].Got {
+			c.delivered[a.Name], c.inLoss[a.Name] = a, c.inLoss[a.Name] || c.duringLoss(a.At)
+		}
+	}
+	for _, x := range r.Replicas {
+		for offset := range x.Digests {
+			if !x.OfVerdicts {
+				c.final[place{x.Shard, offset}] = true
+			}
+		}
 	}
 	return c
+}
+
+func (c *checker) duringLoss(at time.Duration) bool {
+	return slices.ContainsFunc(c.Losses, func(p period) bool { return p.has(at) })
+}
+
+// touchedByLoss reports whether an accepted loss may have taken a transmission's reading, which may then come twice.
+func (c *checker) touchedByLoss(of int) bool {
+	return c.inLoss[c.Sent[of].Name] || slices.ContainsFunc(c.copies[of], func(i int) bool { return c.Reports[i].GivenUp })
 }
 
 func check(r *record) *checker {
@@ -77,6 +100,7 @@ func check(r *record) *checker {
 		c.checkConsumer(name, x)
 	}
 	c.checkReplicas()
+	c.checkSkips()
 	c.checkRecovery()
 	for _, t := range r.Takeovers {
 		if gap := c.silence(t); gap > t.Limit {
@@ -119,7 +143,7 @@ func (c *checker) checkReports() {
 		if x.Acked == 0 && !x.ViaAgent {
 			c.flag(unanswered, x.Of, "report %d", i)
 		}
-		if gone, _ := c.erasure(x.Of); gone || x.Acked == 0 || x.MayBeLost && len(c.verdicts[i]) == 0 {
+		if gone, _ := c.erasure(x.Of); gone || x.Acked == 0 || x.GivenUp || x.MayBeLost && len(c.verdicts[i]) == 0 {
 			continue
 		}
 		if len(c.verdicts[i]) == 0 && !c.showsErasedAddress(x.Of) {
@@ -139,7 +163,7 @@ func (c *checker) wait(report int) time.Duration {
 		return 0
 	}
 	from, to := c.Reports[report].Acked, c.verdicts[report][0].At
-	if from < c.Restored && to > c.Restored {
+	if slices.ContainsFunc(append([]time.Duration{c.Restored}, c.Restores...), period{from, to}.has) {
 		return 0 // Its verdict went with the disks, and no station is told when it is acknowledged again.
 	}
 	for _, o := range c.Outages {
@@ -171,7 +195,7 @@ func (c *checker) checkVerdicts() {
 				c.flag(early, x.Of, "report %d", v.Report)
 			}
 		case t.Forged && v.Presumed: // The forger has used the counter within a second of its meter.
-		case t.Forged || v.Name != t.Name || !delivered && !gone:
+		case t.Forged || v.Name != t.Name || !delivered && !gone && !c.duringLoss(v.At):
 			c.flag(untrue, x.Of, "report %d is of no reading %v", v.Report, v.Name)
 		case v.Outcome == api.Outcome_OUTCOME_CLEAN && !c.intact(v.Report), v.Outcome == api.Outcome_OUTCOME_RECOVERED && !x.Damaged:
 			c.flag(untrue, x.Of, "report %d is not %v", v.Report, v.Outcome)
@@ -180,7 +204,7 @@ func (c *checker) checkVerdicts() {
 }
 
 func (c *checker) checkConsumer(who string, x consumer) {
-	got := make([]bool, len(c.Sent))
+	got, gotInLoss := make([]bool, len(c.Sent)), make([]bool, len(c.Sent))
 	for _, a := range x.Got {
 		of, ok := c.byName[a.Name]
 		if x.Promise == standardFrame {
@@ -194,10 +218,10 @@ func (c *checker) checkConsumer(who string, x consumer) {
 		if x.Promise != standardFrame && !bytes.Equal(a.Payload, t.Payload) || x.Promise == oneFeed && !bytes.Equal(a.Standard, t.Standard) {
 			c.flag(wrong, of, "%s got %x", who, a.Payload)
 		}
-		if asked := a.Replay && (a.At == 0 || a.At > c.Replayed); got[of] && !asked && x.Promise != atLeastOnce {
+		if asked := a.Replay && (a.At == 0 || a.At > c.Replayed); got[of] && !asked && x.Promise != atLeastOnce && !gotInLoss[of] && !c.touchedByLoss(of) {
 			c.flag(repeated, of, "%s got it again at %v", who, a.At)
 		}
-		if _, gone := c.erasure(of); gone && a.At > c.Erasures[t.Name.Meter].To+inHand {
+		if _, gone := c.erasure(of); gone && a.At > max(c.Erasures[t.Name.Meter].To, c.Redone[t.Name.Meter])+inHand {
 			c.flag(unerased, of, "%s got it at %v", who, a.At)
 		}
 		if x.Promise == oneFeed && !a.Recovered && !slices.ContainsFunc(c.copies[of], c.intact) {
@@ -208,7 +232,7 @@ func (c *checker) checkConsumer(who string, x consumer) {
 				c.flag(untrue, of, "%s says that station %d heard it", who, station)
 			}
 		}
-		got[of] = true
+		got[of], gotInLoss[of] = true, gotInLoss[of] || c.duringLoss(a.At)
 	}
 	for of := range c.Sent {
 		if !got[of] && c.owed(of, x.Promise) {
@@ -225,12 +249,12 @@ func (c *checker) owed(of int, p promise) bool {
 	if gone, _ := c.erasure(of); gone || t.Forged || p == oneFeed || p == standardFrame && t.Profile == frame.Plain && !a.Recovered {
 		return false
 	}
-	if delivered && a.At > c.Restored && a.At < c.Drained {
+	if delivered && a.At > c.Restored && a.At < c.Drained && (c.final[a.Place] || !c.duringLoss(a.At)) {
 		return true
 	}
 	return (p != standardFrame || t.Profile != frame.Plain) && slices.ContainsFunc(c.copies[of], func(i int) bool {
 		x := c.Reports[i]
-		return !x.Damaged && x.Acked > 0 && !x.MayBeLost
+		return !x.Damaged && x.Acked > 0 && !x.MayBeLost && !x.GivenUp
 	})
 }
 
@@ -242,6 +266,7 @@ func (c *checker) checkReplicas() {
 		}
 		may, must := c.erasure(of)
 		switch final, ok := r.Digests[p.Offset]; {
+		case !ok && c.duringLoss(at):
 		case !ok || final != digest && final != 0:
 			c.flag(diverged, of, "node %d has another record or none at %v (verdicts: %v)", r.Node, p, r.OfVerdicts)
 		case final == 0 && !may && (!r.OfVerdicts || !c.showsErasedAddress(of)):
@@ -265,6 +290,28 @@ func (c *checker) checkReplicas() {
 	}
 }
 
+// checkSkips looks for records that a replica has in the end, and that the reader of the last cluster's feeds never got.
+func (c *checker) checkSkips() {
+	seen := map[bool]map[place]bool{false: {}, true: {}}
+	for _, v := range c.Verdicts {
+		seen[true][v.Place] = seen[true][v.Place] || v.At > c.Restored
+	}
+	for _, x := range c.Consumers {
+		for _, a := range x.Got {
+			if x.Promise == oneFeed && a.At > c.Restored {
+				seen[false][a.Place] = true
+			}
+		}
+	}
+	for _, r := range c.Replicas {
+		for offset, digest := range r.Digests {
+			if p := (place{r.Shard, offset}); digest != 0 && !seen[r.OfVerdicts][p] {
+				c.flag(skipped, -1, "the reader never got %v, which node %d has (verdicts: %v)", p, r.Node, r.OfVerdicts)
+			}
+		}
+	}
+}
+
 // showsErasedAddress reports whether a copy was heard before the erasure of a meter whose address it shows, as a tagged frame or as a plain one.
 func (c *checker) showsErasedAddress(of int) bool {
 	return slices.ContainsFunc(c.copies[of], func(report int) bool {
@@ -277,7 +324,7 @@ func (c *checker) showsErasedAddress(of int) bool {
 func (c *checker) recovery() (tried, recovered map[string]float64) {
 	tried, recovered = map[string]float64{}, map[string]float64{}
 	for of, t := range c.Sent {
-		if gone, _ := c.erasure(of); !gone && !t.Forged && !slices.ContainsFunc(c.copies[of], c.intact) {
+		if gone, _ := c.erasure(of); !gone && !t.Forged && !c.touchedByLoss(of) && !slices.ContainsFunc(c.copies[of], c.intact) {
 			tried[t.Case]++
 			if _, ok := c.delivered[t.Name]; ok {
 				recovered[t.Case]++

@@ -5,7 +5,14 @@ import (
 	"math/rand/v2"
 	"strings"
 	"time"
+
+	"fernmoor.example/reweave/api"
 )
+
+// clusters names the directories of a run's first cluster, and of those that are restored.
+var clusters = []string{"first", "second", "third"}
+
+func isLive(p *api.Placement) bool { return p.State == api.ShardState_SHARD_STATE_LIVE }
 
 // cluster is the nodes, and the operator's commands to them.
 type cluster struct {

@@ -125,6 +125,24 @@ func (s *consumers) await(admin *client.Client) {
 	}
 }
 
+// printDoubts records the frames that a target has in doubt as if they had been replayed to it.
+func (s *consumers) printDoubts(target string) {
+	must(s.cluster.command("consumers replay ops/%s >%[1]s.replay", target))
+	s.rec.change(func() {
+		standard, x := map[name][]byte{}, s.rec.Consumers[target]
+		for _, t := range s.rec.Sent {
+			if !t.Forged {
+				standard[t.Name] = t.Standard
+			}
+		}
+		for line := range strings.Lines(string(must(os.ReadFile(target + ".replay")))) {
+			v := gjson.GetMany(line, "dev_eui", "session", "fcnt")
+			x.Got = append(x.Got, arrival{Standard: standard[parseName(v[0].Str, v[1].Str, v[2].Uint())], Replay: true})
+		}
+		s.rec.Consumers[target] = x
+	})
+}
+
 // finish replays what is in doubt, and records what the tables and files hold.
 func (s *consumers) finish(admin *client.Client) {
 	s.await(admin)
@@ -138,6 +156,10 @@ func (s *consumers) finish(admin *client.Client) {
 	for target, pair := range s.forwarders {
 		switch target {
 		case "mqtt", "http", "semtech":
+			if target == "semtech" && *quick { // Its replay takes minutes, since each of a meter's frames waits 100 ms.
+				s.printDoubts(target)
+				continue
+			}
 			replays.Go(func() { must(s.cluster.command("%s", strings.Replace(pair[0].args, "--standby", "--replay", 1))) })
 		case "table1", "table2":
 			readTable(target, s.rec.consumer(target, exactlyOnce))

@@ -26,7 +26,7 @@ func doctor(sound *record) map[string][]string {
 	for ; ; id-- {
 		x := c.Reports[id]
 		if t := c.Sent[x.Of]; !x.Damaged && !x.ViaAgent && len(c.copies[x.Of]) == 1 && len(c.verdicts[id]) == 1 &&
-			c.verdicts[id][0].Outcome == api.Outcome_OUTCOME_CLEAN && t.Story == usual && t.Profile != frame.Plain {
+			c.verdicts[id][0].Outcome == api.Outcome_OUTCOME_CLEAN && t.Story == usual && !c.touchedByLoss(x.Of) && t.Profile != frame.Plain {
 			break
 		}
 	}
@@ -59,10 +59,11 @@ func doctor(sound *record) map[string][]string {
 	})
 	plant(unerased, "a feed", func(r *record) { r.Erasures[t.Name.Meter] = period{t.At + 2*datingError, t.At + 3*datingError} })
 	plant(unrepaired, "the feeds", func(r *record) {
-		for _, who := range []string{"feed-first", "feed-second"} {
-			drop(r, who, func(a arrival) bool { return c.Sent[c.byName[a.Name]].Case == "a late pair" })
+		for _, who := range clusters {
+			drop(r, "feed-"+who, func(a arrival) bool { return c.Sent[c.byName[a.Name]].Case == "a late pair" })
 		}
 	})
+	plant(skipped, "the verdicts", func(r *record) { r.Verdicts = slices.Delete(r.Verdicts, v, v+1) })
 	at := c.delivered[t.Name].Place
 	for kind, digest := range map[string]uint64{diverged: 1, hidden: 0} {
 		plant(kind, "a replica", func(r *record) {

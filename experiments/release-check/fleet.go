@@ -7,6 +7,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"time"
 
 	"fernmoor.example/reweave/frame"
 )
@@ -133,10 +134,34 @@ func (f *fleet) upset(rng *rand.Rand, cohort int) {
 		}
 	})
 	from := now()
-	f.cluster.do("meters erase --yes %s", strings.Trim(fmt.Sprintf("%016x", euis), "[]"))
+	// After a loss or a restore the command also fails for a node that does not answer, though it has erased the meters.
+	try(insist(90*time.Second, func() error {
+		out, err := f.cluster.command("meters erase --yes %s", strings.Trim(fmt.Sprintf("%016x", euis), "[]"))
+		if strings.Contains(out, "the data is no longer served") && strings.Contains(out, "may keep a copy from before a loss, and does not answer") {
+			return nil
+		}
+		return err
+	}))
 	f.rec.change(func() {
 		for i, eui := range euis {
 			f.rec.Erasures[eui], f.rec.Withheld[addrs[i]%(1<<25)] = period{from, now()}, now()
+		}
+	})
+}
+
+// eraseAgain repeats a cohort's erasure with its time, after a loss that may have undone it.
+func (f *fleet) eraseAgain(cohort int) {
+	var euis []uint64
+	f.each(cohort, func(m *meter) {
+		if m.story == erased {
+			euis = append(euis, m.eui)
+		}
+	})
+	at := began.Add(f.rec.Erasures[euis[0]].To).UTC().Format(time.RFC3339Nano)
+	f.cluster.do("meters erase --yes --at %s %s", at, strings.Trim(fmt.Sprintf("%016x", euis), "[]"))
+	f.rec.change(func() {
+		for _, eui := range euis {
+			f.rec.Redone[eui] = now()
 		}
 	})
 }

@@ -16,12 +16,24 @@ import (
 var (
 	program = flag.String("program", "", "the absolute path of reweave")
 	dir     = flag.String("dir", "", "a new directory for the data, the logs and the record")
+	saved   = flag.String("record", "", "check this record.json, and play nothing")
+	quick   = flag.Bool("quick", false, "doctor no record, and print a network server's readings in doubt in place of sending them")
 	seed    = flag.Uint64("seed", 1, "draws the traffic and the faults")
 )
 
 func main() {
 	flag.Parse()
-	s, ok := scenarios[flag.Arg(0)]
+	rec := &record{}
+	if *saved == "" {
+		rec = play(flag.Arg(0))
+	} else {
+		try(json.Unmarshal(must(os.ReadFile(*saved)), rec))
+	}
+	judge(rec)
+}
+
+func play(name string) *record {
+	s, ok := scenarios[name]
 	if !ok || os.Getpid() != 1 {
 		log.Fatal("give run.sh some of ", slices.Sorted(maps.Keys(scenarios)))
 	}
@@ -33,9 +45,13 @@ func main() {
 	rec := s.record()
 	rec.mu.Lock() // for good, since the targets still listen
 	try(json.NewEncoder(must(os.Create("record.json"))).Encode(rec))
+	return rec
+}
+
+func judge(rec *record) {
 	c := check(rec)
 	c.summarize()
-	if len(c.violations) == 0 {
+	if len(c.violations) == 0 && !*quick {
 		c.violations = doctor(rec)
 	}
 	for _, kind := range slices.Sorted(maps.Keys(c.violations)) {

@@ -25,6 +25,9 @@ type record struct {
 	Withheld  map[uint32]time.Duration // when an erasure returned, by the low 25 bits of its meter's address
 	Outages   []period                 // in which no majority was up
 	Takeovers []takeover
+	Losses    []period                 // in which the nodes that `accept-loss` gave up may alone have stored something
+	Redone    map[uint64]time.Duration // when an erasure that a loss had undone was repeated, by meter
+	Restores  []time.Duration
 	Restored  time.Duration // when the last restore began, if any did
 	Drained   time.Duration // Consumers and replicas were read after this, so they may lack what a second pass gave later.
 	Replayed  time.Duration // when the operator began to replay what was in doubt
@@ -62,6 +65,8 @@ func (r *record) consumer(name string, p promise) func(arrival) {
 
 type period struct{ From, To time.Duration }
 
+func (p period) has(t time.Duration) bool { return p.From <= t && t <= p.To }
+
 // name is what may be delivered at most once.
 type name struct {
 	Meter, Session uint64
@@ -86,6 +91,7 @@ type report struct {
 	Damaged        bool
 	ViaAgent       bool          // If so, Acked is the agent's answer, since the cluster's cannot be seen.
 	MayBeLost      bool          // Its agent was down, or was killed within a second.
+	GivenUp        bool          // It was acknowledged in one of the record's Losses.
 	Offered, Acked time.Duration // 0 is for never
 }
 

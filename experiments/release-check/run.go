@@ -42,6 +42,7 @@ type run struct {
 
 func (s scenario) record() *record {
 	rec := &record{mu: new(sync.Mutex), Refusals: map[string]int{}, Consumers: map[string]consumer{}, Erasures: map[uint64]period{}, Withheld: map[uint32]time.Duration{}}
+	rec.Redone = map[uint64]time.Duration{}
 	playing, end := context.WithCancel(context.Background())
 	startNetwork()
 	r := &run{rec: rec, cluster: startCluster(rec, s.replicas, s.serve), rng: rand.New(rand.NewPCG(*seed, uint64(s.replicas+s.meters))), playing: playing}

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Builds a checkout, and checks it against its promises on real processes. README.md says how.
 #
-#     [SEED=N] [AT_ONCE=3] [PROGRAM=FILE] experiments/release-check/run.sh [SCENARIO...]
+#     [SEED=N] [AT_ONCE=3] [PROGRAM=FILE] [QUICK=true] experiments/release-check/run.sh [SCENARIO...]
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 work=$(mktemp -d)
@@ -12,10 +12,10 @@ go build -o "$work/" ./cmd/reweave ./experiments/release-check
 # Each scenario has its own network, marks and processes, which all end with it.
 play() {
 	local code=0
-	timeout -s KILL 420 unshare --net --mount --pid --kill-child --mount-proc sh -ec '
+	timeout -s KILL 600 unshare --net --mount --pid --kill-child --mount-proc sh -ec '
 		mount -t tmpfs marks /dev/shm
 		mount -t tmpfs names /run
-		exec "$@"' sh "$work/release-check" -program "${PROGRAM:-$work/reweave}" -dir "$work/$1" -seed "$seed" "$1" >"$work/$1.txt" 2>&1 || code=$?
+		exec "$@"' sh "$work/release-check" -program "${PROGRAM:-$work/reweave}" -dir "$work/$1" -seed "$seed" -quick="${QUICK:-false}" "$1" >"$work/$1.txt" 2>&1 || code=$?
 	sed "s/^/$1: /" "$work/$1.txt"
 	[ $code = 0 ] && rm -rf "${work:?}/$1"
 }

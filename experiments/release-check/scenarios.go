@@ -13,6 +13,11 @@ var scenarios = map[string]scenario{
 	"standbys":     {replicas: 3, meters: 2000, rate: 150, script: standbys, forward: true},
 	"restore":      {replicas: 3, meters: 2000, rate: 150, script: disaster, forward: true},
 	"restore-five": {replicas: 5, meters: 2000, rate: 150, script: disaster, forward: true},
+	"loss":         {replicas: 3, meters: 2000, rate: 80, forward: true, script: overlaps(acceptLoss, trouble, acceptLoss)},
+	"loss-five":    {replicas: 5, meters: 2100, rate: 80, forward: true, script: overlaps(trouble, acceptLoss, trouble)},
+	"loss-restore": {replicas: 3, meters: 2200, rate: 80, forward: true, script: overlaps(backUp, acceptLoss, restore, trouble)},
+	"restore-loss": {replicas: 3, meters: 2300, rate: 80, forward: true, script: overlaps(backUp, trouble, restore, awaitResending, acceptLoss)},
+	"two-restores": {replicas: 3, meters: 2400, rate: 80, forward: true, script: overlaps(backUp, trouble, splitShards, restore, trouble, restore, splitShards)},
 	"deep":         {replicas: 3, meters: 200, rate: 1000, script: singleFaults, busiest: 4},
 	"ranges":       {replicas: 3, meters: 8000, rate: 1000, script: lateRange, newRange: true, serve: "--kept-bytes 8MB"},
 }

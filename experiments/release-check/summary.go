@@ -22,6 +22,10 @@ func (c *checker) summarize() {
 	}
 	fmt.Printf("%d transmissions, %d reports, %d as backlog, %d resent after a restore, %d readings, %d meters erased\n",
 		len(c.Sent), len(c.Reports), backlog, again, len(c.delivered), len(c.Erasures))
+	if len(c.Losses) > 0 {
+		givenUp := slices.DeleteFunc(slices.Clone(c.Reports), func(x report) bool { return !x.GivenUp })
+		fmt.Printf("%d reports were acknowledged in the losses %v, and are excused\n", len(givenUp), c.Losses)
+	}
 	fmt.Printf("slowest verdict %.1f s, refusals %v\n", slowest.Seconds(), c.Refusals)
 
 	lines := map[string][]string{}
