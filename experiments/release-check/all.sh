@@ -38,6 +38,6 @@ export PROGRAM SEED logs earlier
 # Takeovers are timed to the second, so standbys has the cores to itself.
 code=0
 one standbys || code=1
-printf '%s\n' loss loss-restore restore-five loss-five core-mix+ five core-grow single+ | xargs -P 3 -n 1 bash -c 'one "$1"' one || code=1
+printf '%s\n' loss+ restore-five loss-five core-mix+ loss-restore core-grow two-restores single | xargs -P 3 -n 1 bash -c 'one "$1"' one || code=1
 echo "$([ $code = 0 ] && echo PASS || echo FAIL) with seed $SEED, in $SECONDS s"
 exit $code
