@@ -17,4 +17,6 @@ At the light load's pace, that would take about seven hours from an empty list. 
 
 **Cost.** Beyond 4,000 spans, delivered readings are listed with the doubtful ones, for any forwarder without `--discards-repeats`. While the trickle lasts, that can be most of the new traffic, and a replay repeats it. By reading, a join can also list again a loss that was skipped between two spans.
 
+That is listed as `joined-doubts-list-delivered-readings`. `consumers.TestALongListOfDoubtsHasNoConfirmedReading` is expected to fail: 4,000 spans list no confirmed reading, and the next lists five. No fix was tried, since a bounded list must either join spans or stop its holder.
+
 **Tests.** `consumers.TestATrickleOfDoubtsNeverStopsItsHolderAndNoneIsForgotten` and `forward.TestARoundThatFindsALongListOfDoubtsHasItJoinedOnce`.
