@@ -17,6 +17,17 @@ or for a leftover device whose keys another EUI now has. To store those would de
 A later attempt got no further than a design. A device that was created within three days cannot be a forgotten removal, so `created_at` would rule out the first case. But a device that was created with a mistyped EUI, disabled and created again looks the same, and a round may meet it first. Its twin's readings would then come under the wrong EUI.
 It would also miss the usual device, which is created long before it is installed. The next to try is to remember removals for good, as erasures are, and to store such a session only once a whole round has shown no twin.
 
+A third attempt, by a model, is [a patch](missed-join-then-disabled.patch) that stores the session of a meter that no home lists, with four tests. It delivers the new device's three readings, and passes the two tests of `unseen_test.go` that guard removed keys. It was not landed, since two cases that pass today then fail:
+
+| case | with the patch |
+|---|---|
+| A leftover is met before the device that now has its keys. | The leftover gets that device's 3 readings, under the wrong EUI. |
+| The same, in the other order. | Right, so waiting for the round's end would do. |
+| A device was disabled before the cluster first met it, and still sends. | Its 3 readings are delivered. If its keys had leaked, they may be forged. |
+| A meter was removed ten days ago. | Right, but its home still listed it in the test, so a forgotten removal was not reached. By reading, `wasSeen` refuses an archived session too. |
+
+So a fix needs evidence that the device was enabled when it sent, and a field that tells such a call from an earlier `sync`'s. `sync` could keep on disk the devices that it last saw enabled with no session. That was not built.
+
 **Cost.** A disabling with sessions takes two more commands for each shard, which list and describe. Each session that a device gets while disabled keeps a row until the device returns. `Put.as` and `Former.dormant` are new fields.
 
 **Tests.** `TestAMissedJoinIsDeliveredThoughItsDeviceIsThenDisabled`, `TestKeysThatADeviceGetsWhileDisabledWaitForItsReturn`, `TestADisablingBringsBackNoKeysAndTakesNone` and `TestJoinsInAnOutageLoseNoReadingsOfADeviceThatWasJustEnabled`.
