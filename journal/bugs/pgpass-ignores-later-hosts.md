@@ -13,6 +13,6 @@ a line that names the role's own database when the URL names none, a password in
 
 **Fix.** `connect` in `internal/forward/postgres/passwords.go` has pgx look each host up alone, and tries the hosts in their order, in runs that share a password. A host with no line still gets the first one's, since setups of 0.6 may rely on that. The lookup names the role's database if the URL has none.
 
-**What remains.** The trailing blank and SASLprep lie within pgx's libraries, and were not looked into. Either shows at the first login, as a wrong password.
+**What remains.** The trailing blank and SASLprep have [their own fix](odd-passwords-are-refused.md).
 
 **Tests.** `TestEachHostGetsItsOwnLineOfThePasswordFile`, and the script.

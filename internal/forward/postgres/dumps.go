@@ -64,7 +64,7 @@ AND (state = 'idle' AND state_change < now() - interval '15 seconds') IS NOT TRU
 func (t *Table) Watch(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, forward.StorePatience)
 	defer cancel()
-	conn, err := connect(ctx, t.toPrimary())
+	conn, err := t.connect(ctx, t.toPrimary())
 	if err != nil {
 		return
 	}

@@ -38,7 +38,7 @@ type storedRow struct {
 func (t *Table) Find(ctx context.Context, meter frame.EUI64, fcnt uint32) ([]*api.Reading, error) {
 	config := t.config.Copy()
 	config.DefaultQueryExecMode, config.ConnectTimeout = pgx.QueryExecModeCacheDescribe, forward.ReachWithin
-	conn, err := connect(ctx, config)
+	conn, err := t.connect(ctx, config)
 	if err != nil {
 		return nil, err
 	}

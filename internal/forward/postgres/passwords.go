@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -14,9 +15,9 @@ import (
 )
 
 // connect gives each host its own line of the password file, as libpq does. pgx alone gives all of them the first one's.
-func connect(ctx context.Context, config *pgx.ConnConfig) (_ *pgx.Conn, failures error) {
+func (t *Table) connect(ctx context.Context, config *pgx.ConnConfig) (_ *pgx.Conn, failures error) {
 	for _, part := range byPassword(config) {
-		conn, err := pgx.ConnectConfig(ctx, part)
+		conn, err := t.logIn(ctx, part)
 		if err == nil {
 			return conn, nil
 		}
@@ -25,6 +26,26 @@ func connect(ctx context.Context, config *pgx.ConnConfig) (_ *pgx.Conn, failures
 		}
 	}
 	return nil, failures
+}
+
+// logIn begins with the spelling that was last accepted, since a server logs each refusal, and may lock the role after some.
+func (t *Table) logIn(ctx context.Context, config *pgx.ConnConfig) (conn *pgx.Conn, err error) {
+	spellings := spellingsOf(config)
+	if last := t.accepted.Load(); last != nil {
+		if at := slices.Index(spellings, *last); at > 0 {
+			spellings[0], spellings[at] = spellings[at], spellings[0]
+		}
+	}
+	for _, password := range spellings {
+		config.Password = password
+		if conn, err = pgx.ConnectConfig(ctx, config); err == nil {
+			t.accepted.Store(&password)
+		}
+		if !refusesPassword(err) {
+			break
+		}
+	}
+	return conn, err
 }
 
 // byPassword cuts the list of hosts wherever the password changes. A host with no line gets the first one's.

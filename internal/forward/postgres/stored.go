@@ -45,7 +45,7 @@ func (t *Table) OpenStored(ctx context.Context, cluster string) (*Stored, error)
 	if config.ValidateConnect == nil { // a standby may lack the latest readings, which would then be delivered again
 		config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
 	}
-	conn, err := connect(opening, config)
+	conn, err := t.connect(opening, config)
 	if err != nil {
 		return nil, err
 	}

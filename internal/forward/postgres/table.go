@@ -59,6 +59,7 @@ type Table struct {
 
 	config            *pgx.ConnConfig
 	readings, cursors pgx.Identifier
+	accepted          atomic.Pointer[string] // the password, as it was spelt in the last login
 	// lastStamp outlives a connection, since a job may have seen rows that a failover then lost.
 	lastStamp atomic.Pointer[time.Time]
 	// partitions are those that all queries are taken to know, as partitionsQuery sums them up. If each
@@ -143,7 +144,7 @@ func (t *Table) Reach(ctx context.Context) error {
 	if config.ValidateConnect == nil {          // each of them runs a statement
 		config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
 	}
-	conn, err := connect(ctx, config)
+	conn, err := t.connect(ctx, config)
 	if err == nil {
 		conn.Close(ctx)
 	}
@@ -152,7 +153,7 @@ func (t *Table) Reach(ctx context.Context) error {
 
 // Open implements forward.Store.
 func (t *Table) Open(ctx context.Context, from forward.Source, initial forward.Initial) (forward.StoreConn, client.Cursors, error) {
-	conn, err := connect(ctx, t.toPrimary())
+	conn, err := t.connect(ctx, t.toPrimary())
 	if err != nil {
 		return nil, nil, err
 	}
