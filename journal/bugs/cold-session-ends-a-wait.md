@@ -14,3 +14,5 @@ Frames that were surely heard after the lapse still expire, and so do those of a
 **Cost.** Such a session stays in memory while frames wait at its address, which may be a stranger's. The renewals stop at a sixteenth of the room, so that they cannot use up the eighth that live sessions have. They share that sixteenth with first frames and unpaid searches.
 
 **Test.** `TestFramesThatWaitForAnAnswerOutlastTheirSessionsGoingCold` in `internal/core/registry`. Six of its eight cases failed without the fix.
+
+A checker, which was a model, added the tests of a shut shard, of the room and of the memory in `internal/core/shard/coldwait_test.go`, and `TestASuspendedSessionsFramesWaitWhileItIsCold` to the simulation.
