@@ -88,5 +88,6 @@ const (
 	BoundedGuesses    Rule = Sixth // a report whose time is a guess is never dated after it came
 	ShutShardsHold    Rule = Sixth // while a shard is shut, no frame that is owed a try or a renewal expires, and no witnessed counter is closed
 	OwnRenewals       Rule = Sixth // a frame that waits for the operator outlasts the erasure of another meter at its address
+	FlaggedRenewals   Rule = Sixth // a frame that is renewed after an erasure is left to the marks
 	WholeColdCounters Rule = Sixth // a session that ends keeps all of its unused counters
 )

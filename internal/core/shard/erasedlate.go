@@ -129,6 +129,13 @@ func (e lateErasure) needsMarks(came entry.Came, layout *frame.Layout, data []by
 	return isOld && e.marks.Any(layout.NwkAddr(data), func(m erased.Mark) bool { return epochs.Date(came.Epoch, 0) <= m.Clock })
 }
 
+// renewalNeedsMarks reports whether a renewal would take a frame past the erasure of a meter that has no row to show it. The list goes by
+// offsets, and would have to keep every later erasure for as long as the frame waits. An earlier mark, whose clock may have been fast, must not judge it.
+func (e lateErasure) renewalNeedsMarks(offset uint64, addr frame.DevAddr) bool {
+	return e.level.Has(levels.FlaggedRenewals) && e.erased.AnyAfterKept(offset) &&
+		!e.marks.Any(addr.NwkAddr(), func(m erased.Mark) bool { return m.Clock < e.kept.AddedAt(offset) })
+}
+
 // flagged returns a copy of some reports that the marks will judge.
 func flagged(reports []byte) []byte {
 	reports = slices.Clone(reports)

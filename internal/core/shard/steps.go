@@ -112,6 +112,9 @@ func (d *delivery) renew(s *entry.Step, addr frame.DevAddr) {
 			return
 		}
 	}
+	if (lateErasure{d.parts}).renewalNeedsMarks(s.Number, addr) {
+		s.Report, s.Data = flagged(s.Report), flagged(s.Data)
+	}
 	kept.Renew(d.kept, s.Number, addr, s.Report, s.Data, d.clock)
 }
 

@@ -65,6 +65,11 @@ func (l *List) Moved(from, floor, end uint64) *List {
 	return l.withLastBefore(origin, floor, end)
 }
 
+// AnyAfterKept reports whether the erasure of any meter came after a kept frame.
+func (l *List) AnyAfterKept(offset uint64) bool {
+	return len(l.erasures) > 0 && l.erasures[len(l.erasures)-1].mark().reaches(l.origin(offset))
+}
+
 // KeptFromCopies returns the list after a frame has been kept from copies that the shard took in at some earlier time.
 func (l *List) KeptFromCopies(came time.Duration, floor, end uint64) *List {
 	if next, found := l.firstMark(func(m mark) bool { return m.at >= came }); found {
