@@ -62,6 +62,35 @@ func TestNoKeysGoToANodeOnItsOwnWord(t *testing.T) {
 	}
 }
 
+func (h *hesitant) ConfigureMeters(context.Context, *api.PutMetersRequest) (*api.ConfigureMetersResponse, error) {
+	h.calls.Add(1)
+	return &api.ConfigureMetersResponse{}, nil
+}
+
+func TestOnlyCallsWithKeysNeedASecondNode(t *testing.T) {
+	key := make([]byte, 16)
+	for name, send := range map[string]func(*Client, *api.Meter) error{
+		"disable": func(c *Client, m *api.Meter) error {
+			_, err := c.DisableDevices(deadline(t), []uint64{1}, map[uint64][]*api.Meter{1: {m}})
+			return err
+		},
+		"configure": func(c *Client, m *api.Meter) error {
+			_, err := c.ConfigureMeters(deadline(t), slices.Values([]*api.Meter{{}, m}))
+			return err
+		},
+	} {
+		service := new(hesitant)
+		lone := adminOf(t, service, time.Millisecond, "node:4")
+		for _, m := range []*api.Meter{{NwkSKey: key}, {AppSKey: key}} {
+			if err := send(lone, m); err == nil || service.calls.Load() > 0 {
+				t.Errorf("%s: a lone node was sent keys %d times: %v", name, service.calls.Load(), err)
+			}
+		}
+		check(t, send(adminOf(t, service, DefaultPatience, "node:4"), &api.Meter{}))
+		check(t, send(adminOf(t, service, DefaultPatience, "node:1", "node:2"), &api.Meter{NwkSKey: key}))
+	}
+}
+
 func TestWhatAbortedTriesDidIsCounted(t *testing.T) {
 	c := adminOf(t, new(hesitant), DefaultPatience, "node:1", "node:2")
 	if r := must(c.PutMeters(deadline(t), &api.Meter{})); r.Added != 5 || r.Rekeyed != 2 || r.Known != 2 {

@@ -141,10 +141,10 @@ func call[Response any](ctx context.Context, c *Client, method string, request a
 // callNoting is call, and gives retried the error of each try that it passes over.
 func callNoting[Response any](ctx context.Context, c *Client, method string, request api.Message, retried func(error)) (*Response, error) {
 	giveUp := time.Now().Add(c.options.Patience)
-	failures := map[string]error{}
+	failures, secret := map[string]error{}, carriesKeys(method, request)
 	for round := 0; ; round++ {
 		c.consult()
-		if method == api.Admin_PutMeters_FullMethodName {
+		if secret {
 			if err := c.corroborate(ctx); err != nil {
 				return nil, err
 			}

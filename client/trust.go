@@ -151,6 +151,21 @@ func (c *Client) corroborated() bool {
 	return len(nodes) >= 2
 }
 
+// carriesKeys reports whether a request may hold meters' keys.
+func carriesKeys(method string, request api.Message) bool {
+	hasKeys := func(m *api.Meter) bool { return len(m.GetNwkSKey())+len(m.GetAppSKey()) > 0 }
+	switch r := request.(type) {
+	case *api.RemoveMetersRequest:
+		return slices.ContainsFunc(r.Sessions, hasKeys)
+	case encoded:
+		if method == api.Admin_ConfigureMeters_FullMethodName { // it needs none, but its caller may have left them in
+			var given api.PutMetersRequest
+			return given.UnmarshalVT(r) != nil || slices.ContainsFunc(given.Meters, hasKeys)
+		}
+	}
+	return method == api.Admin_PutMeters_FullMethodName
+}
+
 // corroborate must succeed before keys are sent. consult goes on with one node's word, and that node may
 // have been removed. Nothing is stored without a second node anyway, so this looks for one beyond Options.Servers.
 func (c *Client) corroborate(ctx context.Context) error {

@@ -9,3 +9,8 @@
 **Cause.** `callNoting` in `client/client.go` calls `corroborate` only for `PutMeters`, but `RemoveMetersRequest.sessions` has keys too. `sync` sends those of every disabled device in every round.
 
 **Script.** `experiments/finds/testdata/clients5/disabled-keys-go-to-a-lone-node`.
+
+**Fix.** `carriesKeys` in `client/trust.go` decides by the request. That also covers `ConfigureMeters`, which needs no keys, but sent any that its caller had left in. A removal without keys still needs only one node.
+The cost is that a `sync` which reaches only one node no longer disables a device that has a session, just as it stores none.
+
+**Test.** `TestOnlyCallsWithKeysNeedASecondNode` in `client`.
