@@ -46,6 +46,7 @@ type SubscribeOptions struct {
 	// Sync, if set, must make all that has been handled so far outlast a crash. The cluster is told of a batch only after
 	// it has succeeded, and its error ends Run. A file's next sync would succeed without the data that this one
 	// lost, so the Subscription then confirms nothing more: make a new one. It may be called beside the handler.
+	// errors.Is and errors.As find its error in Run's, whose gRPC code is UNKNOWN, since no node gave it.
 	Sync func() error
 	// Run ends by giving back the readings that were on their way, which go to the
 	// next holder. Finish makes it wait longer for that, and fail with ErrUnfinished

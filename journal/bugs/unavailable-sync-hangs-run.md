@@ -9,3 +9,7 @@
 **Cause.** `keepConfirming` in `client/subscription.go` takes any `UNAVAILABLE` from `report` for a node's, and tries again. `syncer` now gives its first failure for ever, so each try fails, and each shard stops after 4,096 readings. `hold` has the same loop.
 
 **Script.** `experiments/finds/testdata/clients5/unavailable-sync-hangs-run`.
+
+**Fix.** `syncer` hides the gRPC code of the program's error, so no loop takes it for a node's. `errors.Is` and `errors.As` still find that error, and one without a code is returned as it was.
+
+**Test.** `TestASyncsErrorIsNotTakenForANodes` in `client`.
