@@ -157,6 +157,7 @@ func newStation(credential *Credential, options StationOptions) *Station {
 		options:         options,
 		reports:         map[uint64]*pending{},
 		withdrawn:       map[uint64]*pending{},
+		recalled:        recalling{namesakes: map[uint64]*pending{}},
 		liveThrottle:    throttle{window: firstWindow},
 		backlogThrottle: throttle{window: firstWindow},
 		alarm:           time.NewTimer(0),
@@ -206,17 +207,22 @@ func (s *Station) offer(report *api.Report, heard time.Time, uncertain bool) err
 	switch {
 	case s.ctx.Err() != nil:
 		return ErrClosed
-	case s.reports[report.Id] != nil:
+	case s.own(report.Id) != nil:
 		return ErrDuplicateID
-	case len(s.reports)-s.recalled.pending >= room:
+	case s.ownCount() >= room:
 		return ErrFull
 	}
 	s.noteSuspend(now)
 	p := s.newPending(report.Id, heard, uncertain)
 	p.wire, p.lot = p.wire.withElement(report), api.LotOf(report.Frame)
-	if s.withdrawn[p.id] != nil {
+	switch {
+	case s.reports[p.id] != nil:
+		s.recalled.namesakes[p.id] = p
+	case s.withdrawn[p.id] != nil:
+		s.reports[p.id] = p
 		s.namesakes.push(p)
-	} else {
+	default:
+		s.reports[p.id] = p
 		s.requeue(p, now)
 	}
 	if !backlog {
@@ -229,14 +235,14 @@ func (s *Station) offer(report *api.Report, heard time.Time, uncertain bool) err
 	return nil
 }
 
-// newPending adds a report with no bytes, which the caller must move to a queue. The caller holds mu.
+// newPending returns a report with no bytes, which is in no map or queue. The caller holds mu.
 func (s *Station) newPending(id uint64, heard time.Time, uncertain bool) *pending {
 	p := s.spare.tail
 	if p == nil {
 		p = new(pending)
 	}
 	p.id, p.heard, p.refusedSince, p.wire, p.uncertain = id, heard, time.Time{}, p.wire[:0], uncertain
-	s.reports[id] = p
+	p.unlink()
 	return p
 }
 
@@ -246,14 +252,16 @@ func (s *Station) Withdraw(id uint64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	defer s.announce()
-	p := s.reports[id]
-	if p == nil || p.isRecalled() {
+	switch p := s.own(id); {
+	case p == nil:
 		return false
-	}
-	if p.sent {
+	case p != s.reports[id]:
+		delete(s.recalled.namesakes, id)
+		s.recycle(p)
+	case p.sent:
 		delete(s.reports, id)
 		s.withdrawn[id] = p
-	} else {
+	default:
 		s.forget(p)
 	}
 	if s.liveWaiting()+s.backlog.size > 0 {
@@ -273,7 +281,7 @@ func (s *Station) SetPosition(position *api.Position) {
 func (s *Station) Pending() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.reports) - s.recalled.pending
+	return s.ownCount()
 }
 
 // WaitConnected returns once a node is ready for reports. Offer need not wait.
@@ -336,6 +344,7 @@ func (s *Station) forget(p *pending) {
 	if delete(s.reports, p.id); p.isRecalled() {
 		s.options.Memory.Settle(p.debt)
 		p.debt, s.recalled.pending = recall.Debt{}, s.recalled.pending-1
+		s.releaseNamesake(p.id)
 	}
 	s.recycle(p)
 }

@@ -28,6 +28,9 @@ type recalling struct {
 	pending  int     // among the station's reports
 	upcoming Backlog // the rest
 	dueAt    time.Time
+	// namesakes are the caller's reports that have the ids of pending recalled ones. Answers name only ids, so each waits
+	// here, outside the station's reports. If the recalled one gave way instead, an id in constant use would keep it back for good.
+	namesakes map[uint64]*pending
 }
 
 // answering is what a link's node has been told of that.
@@ -55,6 +58,7 @@ func (s *Station) recall(l *link, now time.Time) {
 			}
 			p := s.newPending(r.ID, r.Heard, r.Uncertain)
 			p.wire, p.lot, p.debt = append(p.wire, r.Wire...), 0, debt
+			s.reports[p.id] = p
 			s.backlog.push(p)
 			s.recalled.pending++
 			room--
@@ -66,6 +70,30 @@ func (s *Station) recall(l *link, now time.Time) {
 }
 
 func (p *pending) isRecalled() bool { return p.debt != recall.Debt{} }
+
+// own returns the caller's pending report with an id, or nil.
+func (s *Station) own(id uint64) *pending {
+	p := s.reports[id]
+	if p != nil && p.isRecalled() {
+		return s.recalled.namesakes[id]
+	}
+	return p
+}
+
+func (s *Station) ownCount() int {
+	return len(s.reports) - s.recalled.pending + len(s.recalled.namesakes)
+}
+
+// releaseNamesake queues the report that has waited for a recalled one's id, if any has.
+func (s *Station) releaseNamesake(id uint64) {
+	if p := s.recalled.namesakes[id]; p != nil {
+		now := time.Now()
+		delete(s.recalled.namesakes, id)
+		s.reports[id] = p
+		s.requeue(p, now)
+		s.wakeBy(now)
+	}
+}
 
 // remember is for a report that l's node has acknowledged. One that was recalled is remembered afresh, in case this cluster is lost too.
 func (s *Station) remember(l *link, p *pending, now time.Time) {

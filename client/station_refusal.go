@@ -158,7 +158,7 @@ func (s *Station) refuse(l *link, r *api.Refusal, now time.Time) {
 	}
 	if r.Reason == api.RefusalReason_REFUSAL_REASON_MALFORMED {
 		for _, id := range ids {
-			if p := s.reports[id]; p != nil {
+			if p := s.reports[id]; p != nil && l.carries(p) { // or else the node has named it twice
 				s.forget(p)
 			}
 		}

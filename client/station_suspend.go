@@ -13,8 +13,10 @@ func (s *Station) noteSuspend(now time.Time) {
 		return
 	}
 	slept := suspend.Total()
-	for _, p := range s.reports {
-		p.heard = p.heard.Add(min(s.slept-slept, 0))
+	for _, reports := range []map[uint64]*pending{s.reports, s.recalled.namesakes} {
+		for _, p := range reports {
+			p.heard = p.heard.Add(min(s.slept-slept, 0))
+		}
 	}
 	if s.options.Memory != nil && !s.clockAt.IsZero() {
 		s.options.Memory.Suspended(max(slept-s.slept, 0))

@@ -10,3 +10,8 @@ The program took that for final, so those readings never came. With ids that onl
 **Cause.** `Station.recall` in `client/station_recall.go` puts recalled reports in `s.reports` under their old ids, and `offer` does not tell them from the caller's. A new report could wait as a namesake, as it does behind a withdrawn one.
 
 **Script.** `experiments/finds/testdata/clients5/recall-refuses-free-ids`.
+
+**Fix.** The new report is taken, and waits until the recalled one with its id has been acknowledged or dropped. It counts as pending, and can be withdrawn.
+So it can be late, for as long as the recalled one is refused or waits behind live reports. Letting the recalled one give way was rejected, since an id in constant use would keep it back for good.
+
+**Tests.** `TestARecalledReportLeavesItsIDFree` and `TestWithdrawingARecalledReportsNamesakeLeavesItOwed` in `client`.
