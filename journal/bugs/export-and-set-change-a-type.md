@@ -9,3 +9,6 @@
 **The cause.** The export puts `'` before a cell that a spreadsheet would take for a formula. A list's reader takes that off an external id, but not off a type.
 
 **Test.** The script of this name.
+
+**Fix.** The reader of a CSV list or rules file takes off the mark that `meterlist.Inert` puts on. A type that itself begins with such a mark is exported with one more. JSON lists and `sync` take a type as it is.
+`TestAnExportedTypeIsReadAsItWas` in `internal/ops/meterlist` tests that.

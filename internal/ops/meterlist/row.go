@@ -207,6 +207,9 @@ func (h *header) parseSession(row []string, d *Defaults, addr, nwkKey, appKey co
 func (h *header) parseSettings(row []string, d *Defaults, m *api.Meter) (err error) {
 	m.Type = d.Type
 	if text := h.cell(row, deviceType); text != "" {
+		if h != fields { // only CSV is guarded from spreadsheets
+			text = unguarded(text)
+		}
 		m.Type, err = parseType(text)
 	} else if d.Type == nil && d.Rules != nil {
 		m.Type = modelType(h.cell(row, brand), h.cell(row, model))

@@ -27,11 +27,3 @@ func Printable(s string) string {
 		return '?'
 	}, s)
 }
-
-// inert keeps a spreadsheet from running a name that someone chose as a formula.
-func inert(name string) string {
-	if start := strings.TrimLeftFunc(name, unicode.IsSpace); start != "" && strings.ContainsAny(start[:1], "=+-@") {
-		return "'" + name
-	}
-	return name
-}

@@ -6,6 +6,8 @@ import (
 	"io"
 	"iter"
 	"strconv"
+
+	"fernmoor.example/reweave/internal/ops/meterlist"
 )
 
 // WriteCSV writes a row for the total, and one for each day, type and station. In a daily
@@ -25,7 +27,7 @@ func (r Report) WriteCSV(w io.Writer) error {
 	write := func(by, since, until string, rows ...Row) {
 		for _, row := range rows {
 			_ = out.Write([]string{
-				by, inert(row.Name), since, fmt.Sprint(row.Delivered), fmt.Sprint(row.Rescued), fmt.Sprint(row.Lost),
+				by, meterlist.Inert(row.Name), since, fmt.Sprint(row.Delivered), fmt.Sprint(row.Rescued), fmt.Sprint(row.Lost),
 				ifAny(row.AirtimeSavedS), ifAny(row.AirtimeSavedShare), until,
 				fmt.Sprint(row.Missing), share(row.CollectedShare), share(row.CollectedWithoutRecovery),
 				fmt.Sprint(row.RetriesHeard), fmt.Sprint(row.RetriesSaved), fmt.Sprint(row.LateAnswers), row.gain(),

@@ -218,4 +218,4 @@ func (w Worst) records(name func(string) string) iter.Seq[[]string] {
 func (w Worst) String() string { return asText(w.records(Printable)) }
 
 // WriteCSV writes a row for each meter.
-func (w Worst) WriteCSV(to io.Writer) error { return asCSV(to, w.records(inert)) }
+func (w Worst) WriteCSV(to io.Writer) error { return asCSV(to, w.records(meterlist.Inert)) }

@@ -10,6 +10,8 @@ import (
 	"strconv"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"fernmoor.example/reweave/internal/ops/meterlist"
 )
 
 // Rows writes a list of any length, as CSV or as JSON Lines with the columns for keys.
@@ -85,7 +87,7 @@ func textOf(cell any) string {
 	case string:
 		return cell
 	case Text:
-		return inert(string(cell))
+		return meterlist.Inert(string(cell))
 	case bool:
 		return strconv.FormatBool(cell)
 	case uint32:
