@@ -45,7 +45,7 @@ func passphrase(leastBytes int) (string, error) {
 type backupCmd struct {
 	connection
 	authorityFlag
-	File string `arg:"" type:"path" help:"The file to write. An earlier backup of this cluster, with the same passphrase, is replaced once the new one is whole."`
+	File string `arg:"" type:"path" help:"The file to write. An earlier backup of this cluster, with the same passphrase, is replaced once the new one is whole. One from before a restore, or from another restore, is moved aside."`
 }
 
 func (c *backupCmd) Run(ctx context.Context) error {

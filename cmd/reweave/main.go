@@ -35,7 +35,7 @@ type commands struct {
 	Station    cli.Station    `cmd:"" help:"Run the agent beside a gateway's packet forwarder."`
 	Shared     sharedAgentCmd `cmd:"" name:"shared-agent" help:"Run one agent for many gateways, which send to it over the network."`
 	Inspect    cli.Inspect    `cmd:"" help:"Show the reports that the agent would make of a captured datagram."`
-	Forward    forwardCmd     `cmd:"" help:"Carry readings to a network server, MQTT, PostgreSQL or Kafka."`
+	Forward    forwardCmd     `cmd:"" help:"Carry readings to a network server, MQTT, HTTP, PostgreSQL or Kafka."`
 	Sim        simCmd         `cmd:"" help:"Make, score and play reception logs."`
 	Frame      frameCmd       `cmd:"" help:"Describe the on-air format."`
 	Versions   versionCmd     `cmd:"" name:"version" help:"Print the version, and the formats that it knows."`

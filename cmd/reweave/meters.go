@@ -237,8 +237,8 @@ func (c *metersRekeyCmd) Run(ctx context.Context) error {
 
 type metersRemoveCmd struct {
 	reporting
-	repeating
-	Meters []lookup.Name `arg:"" name:"meter" help:"EUIs or external ids."`
+	repeating `set:"repeat_after=a restore"`
+	Meters    []lookup.Name `arg:"" name:"meter" help:"EUIs or external ids."`
 }
 
 func (c *metersRemoveCmd) Run(ctx context.Context) error {

@@ -22,7 +22,7 @@ import (
 
 // repeating has the flag of the commands that must be repeated after a restore.
 type repeating struct {
-	At loggedTime `placeholder:"TIME" help:"After a restore, or for an erasure after an accepted loss: when this was first done, as the admin log has it, or 'now'."`
+	At loggedTime `placeholder:"TIME" help:"After ${repeat_after}: when this was first done, as the admin log has it, or 'now'."`
 }
 
 type loggedTime time.Time
@@ -39,9 +39,9 @@ func (t *loggedTime) UnmarshalText(text []byte) error {
 
 type metersEraseCmd struct {
 	reporting
-	repeating
-	Meters []lookup.Name `arg:"" name:"meter" help:"EUIs or external ids."`
-	Yes    bool          `help:"Do not ask first, as it does at a terminal."`
+	repeating `set:"repeat_after=a restore or an accepted loss"`
+	Meters    []lookup.Name `arg:"" name:"meter" help:"EUIs or external ids."`
+	Yes       bool          `help:"Do not ask first, as it does at a terminal."`
 }
 
 func (c *metersEraseCmd) Run(ctx context.Context) error {

@@ -17,7 +17,7 @@ import (
 
 type statusCmd struct {
 	reporting
-	NodesOnly bool `help:"Leave out the problems of meters, stations and consumers, and an upgrade that is not final. Use it between restarts of nodes."`
+	NodesOnly bool `help:"Leave out the problems of meters, stations and consumers, an upgrade that is not final, backup_stale and recovering. Use it between restarts of nodes."`
 }
 
 func (statusCmd) Help() string {
