@@ -338,6 +338,7 @@ func (c *restoreCmd) restore(ctx context.Context, from *backup.Backup) error {
 	}
 	if topology.Recovering(made.Topology).GetRecalls() {
 		fmt.Println("Stations will send their reports since the backup again. Subscriptions will have those readings in doubt. The forwarder of a table or topic that you have not named will skip those that it has, unless it is of release 0.5.")
+		fmt.Println("But it is refused if it has gone on after an accepted loss or a restore that came after this backup. In that case restore again, and name it.")
 	}
 	if made.Resent > 0 {
 		fmt.Printf("They lack %s of the backup, which every reader with stored cursors will get, even if it has had them.\n", english.Plural(int(made.Resent), "reading", ""))

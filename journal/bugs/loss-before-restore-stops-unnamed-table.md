@@ -13,3 +13,9 @@ By its query, [a job that loads new rows](../../docs/forward.md#loading-new-rows
 **The cause.** The accepted loss begins a history that the backup does not know, and the scheduler takes no backup for that, so this can happen for up to 15 minutes. `checkCursor` in `internal/server/feedserver/forks.go` takes a cursor of such a history only from a consumer whose table the restore has read.
 
 `experiments/finds/testdata/core5/loss-before-restore-stops-unnamed-table` shows it, and passes if no loss is accepted. A topic was not tried.
+
+**What has been done.** The scheduler now takes a backup as soon as the cluster is open after an accepted loss, also if it is started only then. That backup knows the history and its era.
+`core5/accepted-loss-is-backed-up` is the same script with a scheduler that goes on running. It showed the bug without that change, and passes with it. `TestABackupIsDueOnceTheClusterIsOpenAfterAnAcceptedLoss` tests the timetable. `restore` and the manual now name the refusal.
+
+**What is left.** The backup can still be from before the loss: if the scheduler is down, if backups are taken by hand, if every disk is lost before the new one is stored, or if an earlier one is chosen. The first script now stops its scheduler before the loss, and still shows the bug.
+Two ideas were not built. A restore could leave one era out, but a JSON number holds only 32, and that covers only one loss. The scheduler could note the loss's era in `restored.json`, but not while it is down. Neither ends the refusal.

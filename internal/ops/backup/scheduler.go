@@ -136,12 +136,21 @@ type timetable struct {
 	// series changes when the earlier backups are no longer of use.
 	series       string
 	last, failed time.Time
+	// history is that of the last backup, or of the one that is owed.
+	history uint64
 }
 
 func (t *timetable) due(top *api.Topology, now time.Time) bool {
 	plan := top.Backups
 	if series := fmt.Sprint(plan.Place, plan.Recipient, topology.RestoreName(top)); series != t.series {
 		*t = timetable{series: series, last: time.Unix(plan.LastUnix, 0)}
+		if topology.OwnHistory(top).GetRecovery().GetBeganUnix() < plan.LastUnix {
+			t.history = top.History()
+		}
+	}
+	// A cluster that is restored from before an accepted loss knows neither its history nor its era, which consumers' cursors have.
+	if top.History() != t.history && topology.Recovering(top) == nil {
+		t.history, t.last = top.History(), time.Time{}
 	}
 	every := time.Duration(plan.EveryS) * time.Second
 	// The cluster's time of the last may be ahead of this clock.

@@ -91,3 +91,26 @@ func TestWhenABackupIsDue(t *testing.T) {
 	top.Backups.Recipient, top.Backups.LastUnix = "another", 0
 	want(true, 0, "under a new key")
 }
+
+func TestABackupIsDueOnceTheClusterIsOpenAfterAnAcceptedLoss(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	top := &api.Topology{Backups: &api.Backups{Place: 1, EveryS: 900, LastUnix: now.Unix() - 60}}
+	var running timetable
+	want := func(due bool, times *timetable, when string) {
+		t.Helper()
+		if times.due(top, now) != due {
+			t.Errorf("%s, due is %v", when, !due)
+		}
+	}
+	want(false, &running, "before the loss")
+	loss := &api.Recovery{Name: 7, BeganUnix: now.Unix() - 30}
+	top.Histories = []*api.History{{Name: 7, Era: 1, Recovery: loss}}
+	want(false, &running, "before the opening")
+	loss.Finished = true
+	want(true, &running, "after the opening")
+	want(true, &running, "until one is taken")
+	want(true, new(timetable), "on a restart before one is taken")
+	running.last, top.Backups.LastUnix = now, now.Unix()
+	want(false, &running, "after it")
+	want(false, new(timetable), "on a restart after it")
+}

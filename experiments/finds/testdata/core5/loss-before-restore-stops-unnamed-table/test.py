@@ -1,6 +1,10 @@
 """A loss is accepted after the last backup, with no traffic meanwhile. Then every disk is lost, and `restore` is not given the table.
-The control accepts no loss."""
+The scheduler is stopped before the loss, unless SCHEDULED is set. The control accepts no loss."""
+import os
+
 from rig import *
+
+SCHEDULED = bool(os.environ.get("SCHEDULED"))
 
 
 def test(rig):
@@ -20,11 +24,14 @@ def test(rig):
 
     round_of_readings()
     need(whole(30), "the table did not get the first readings")
-    rig.schedule()
+    scheduler = rig.schedule()
     need(until(rig.backups, 30), "no backup was taken")
     round_of_readings()
     need(whole(30), "the table did not get the readings after the backup")
     time.sleep(2)
+    if not SCHEDULED:
+        scheduler.kill()
+        scheduler.wait()
 
     if not CONTROL:
         for n in 2, 3:
@@ -40,7 +47,10 @@ def test(rig):
         rig.settle()
     round_of_readings()
     need(whole(30), "the table did not get the readings before the disaster")
-    need(len(rig.backups()) == 1, "a later backup was taken")
+    if SCHEDULED:
+        until(lambda: len(rig.backups()) > 1, 30)
+    else:
+        need(len(rig.backups()) == 1, "a later backup was taken")
     rig.lose()
     pg.query("CREATE TABLE before AS SELECT shard, feed_offset FROM a")
 
