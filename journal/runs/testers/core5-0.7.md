@@ -28,6 +28,5 @@ The records cover promises 1 to 4, erasure, the replicas' agreement and the time
 ## Leads
 
 - `forward network-server --replay` took 2 to 3 minutes for 10,000 to 15,000 readings of 16 gateways, on busy cores. The pace of one busy meter does not seem to explain all of that.
-- The scheduler takes no backup after an accepted loss. One at that moment would nearly close the find's window.
 - An import of 2,000 meters took up to 30 s beside a dead node, on starved cores.
 - Not tried: the find with a topic, two calls on one meter at once, a loss while stations still send again after a restore, and a loss that takes all replicas of some shards beside forwarders.
