@@ -11,3 +11,7 @@ The 30 readings of the middle sessions never came. Without the restart they all 
 A round stands still in an outage, so that concerns about one second's worth of devices, which is 1,000 by default.
 
 **Script.** `experiments/finds/testdata/clients5/restart-forgets-a-rounds-sessions`.
+
+**Fix.** Every answer that has a session is saved. A round's are marked as such, so that the next run still compares them for namesakes.
+
+**Test.** `TestARestartKeepsTheSessionsThatARoundHasFound`.

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/ops/meterlist"
 	"fernmoor.example/reweave/internal/ops/metersync"
 )
 
@@ -95,6 +96,55 @@ func TestEverySessionOfAnOutageIsStoredInItsOrder(t *testing.T) {
 			}
 		})
 	}
+}
+
+// restartInOutage stops a syncer whose cluster is down, after some changes at the server, and starts another with its state.
+func (a altered) restartInOutage(t *testing.T, whileDown, whileStopped func()) {
+	dir, cutOff := t.TempDir(), a
+	var down atomic.Bool
+	cutOff.put = func([]*api.Meter) (*api.PutMetersResponse, error) {
+		if down.Load() {
+			return nil, status.Error(codes.Unavailable, "no leader")
+		}
+		return nil, nil
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	first := a.syncer(dir, "a", "b")
+	first.Server, first.Registry = a, cutOff
+	go func() { _ = first.Run(ctx) }()
+	pass(time.Second)
+	down.Store(true)
+	whileDown()
+	stop()
+	pass(time.Second)
+	whileStopped()
+	second := a.syncer(dir, "a", "b")
+	second.Server, second.Registry = a, a
+	go func() { _ = second.Run(t.Context()) }()
+	pass(time.Minute)
+}
+
+func TestARestartKeepsTheSessionsThatARoundHasFound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := altered{direct: newDirect(40)}
+		var unannounced atomic.Bool
+		a.device = func(id string, found *meterlist.Device) {
+			if id == "2" && unannounced.Load() {
+				found.Current.Addr, found.Current.NwkSKey, found.Current.AppSKey = meter{number: 2}.text(2)
+			}
+		}
+		joinsOf := a.recordJoins()
+		a.restartInOutage(t, func() {
+			unannounced.Store(true)
+			pass(2 * time.Hour)
+			unannounced.Store(false)
+			a.join(2, 3)
+			pass(time.Minute)
+		}, func() {})
+		if !slices.Equal(joinsOf(2), []int{1, 2, 3}) {
+			t.Errorf("it got the sessions %v", joinsOf(2))
+		}
+	})
 }
 
 func TestAJoinDoesNotDisplaceWhatARoundHasJustSeen(t *testing.T) {

@@ -23,6 +23,7 @@ import (
 )
 
 // unstored keeps the joins that wait for the cluster in a file, since their server forgets a session at its device's next join.
+// A join is any answer with a session, since a round finds those that were not announced.
 // The file exists only while some have waited for a second, and may also have earlier ones, which are harmless to put again.
 // Each line is the base64 of a savedJoin in JSON, sealed with AES-GCM. Its key comes from the API key, which can read those sessions anyway.
 type unstored struct {
@@ -43,6 +44,7 @@ type savedJoin struct {
 	At                  time.Time
 	Application, Device string
 	Sessions            []byte // an api.PutMetersRequest
+	OfRound             bool   `json:",omitempty"`
 }
 
 // savedFor is under the three days for which a cluster remembers a removal, so that no saved join brings an erased meter back.
@@ -61,7 +63,7 @@ func newUnstored(b *Bookmark, apiKey string) (*unstored, error) {
 	return &unstored{path: b.path + ".joins", seal: seal}, err
 }
 
-func isJoin(a answer) bool { return a.errand != nil && a.errand.by == byEvent && len(a.sessions) > 0 }
+func isJoin(a answer) bool { return len(a.sessions) > 0 }
 
 // add takes each answer as it is queued.
 func (u *unstored) add(a answer) {
@@ -71,7 +73,7 @@ func (u *unstored) add(a answer) {
 	sessions, _ := proto.Marshal(&api.PutMetersRequest{Meters: a.sessions}) // the cluster would refuse what that does
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.added, u.unsaved = u.added+1, append(u.unsaved, savedJoin{time.Now(), a.device.Application, a.device.ID, sessions})
+	u.added, u.unsaved = u.added+1, append(u.unsaved, savedJoin{time.Now(), a.device.Application, a.device.ID, sessions, a.errand.by == byRound})
 }
 
 // drop takes the number of joins that the cluster has just got.
@@ -128,7 +130,8 @@ func (u *unstored) save(before time.Time) error {
 }
 
 // load returns the answers that the last run has left, and counts them as added. It must come first.
-func (u *unstored) load(e *errand, log *slog.Logger) (answers []answer, _ error) {
+// A round's go to an errand of that kind, which compares them for namesakes.
+func (u *unstored) load(announced, ofRound *errand, log *slog.Logger) (answers []answer, _ error) {
 	text, err := os.ReadFile(u.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -144,6 +147,10 @@ func (u *unstored) load(e *errand, log *slog.Logger) (answers []answer, _ error)
 		case time.Since(join.At) > savedFor:
 			old++
 		default:
+			e := announced
+			if join.OfRound {
+				e = ofRound
+			}
 			answers = append(answers, answer{errand: e, device: Device{Application: join.Application, ID: join.Device}, eui: sessions[0].DevEui, sessions: sessions})
 		}
 	}
@@ -178,10 +185,15 @@ func (s *Syncer) resumeJoins(ctx context.Context) (*unstored, error) {
 	if err != nil {
 		return nil, err
 	}
-	answers, err := u.load(s.joins, s.Log)
+	answers, err := u.load(s.joins, newErrand(byRound, nil), s.Log)
 	if err != nil {
 		return nil, fmt.Errorf("reading the joins that wait for the cluster: %w", err)
 	}
+	for _, a := range answers {
+		if err := a.errand.admit(ctx, 1); err != nil {
+			return nil, err
+		}
+	}
 	s.backlog.resume(answers)
-	return u, s.joins.admit(ctx, len(answers))
+	return u, nil
 }

@@ -17,7 +17,7 @@ func TestSavedJoinsAreReadInOrderWhateverBefallsTheirFile(t *testing.T) {
 	restart := func(apiKey string, want ...uint64) *unstored {
 		t.Helper()
 		u, _ := newUnstored(bookmark, apiKey)
-		answers, err := u.load(joins, slog.New(slog.DiscardHandler))
+		answers, err := u.load(joins, joins, slog.New(slog.DiscardHandler))
 		var got []uint64
 		for _, a := range answers {
 			got = append(got, a.eui)
