@@ -124,8 +124,11 @@ type Meter struct {
 	// Its network server uses this session, as it may another meter's with the same address and network key.
 	// Such a pair is a conflict, but from format level 4 on both are stored, and neither delivers until one is removed.
 	InUse bool `protobuf:"varint,54,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
-	// Leave it out if the meter has been removed, since what the caller knows of it may be older than that.
+	// Leave it out if the meter has been removed or erased, since what the caller knows of it may be older than that.
 	UnlessRemoved bool `protobuf:"varint,55,opt,name=unless_removed,json=unlessRemoved,proto3" json:"unless_removed,omitempty"`
+	// Leave it out if the meter has been erased after the erasure with this stamp, which is from PutMetersResponse.last_erasures, or 0 for none.
+	// A node of release 0.6 ignores this.
+	UnlessErasedAfter *uint64 `protobuf:"fixed64,240,opt,name=unless_erased_after,json=unlessErasedAfter,proto3,oneof" json:"unless_erased_after,omitempty"`
 	// If the meter is new, another system has delivered its readings below next_fcnt, so close those counters to
 	// all but the frames that are already kept. Before format level 5, every new meter is put so.
 	Handover bool `protobuf:"varint,70,opt,name=handover,proto3" json:"handover,omitempty"`
@@ -339,6 +342,13 @@ func (x *Meter) GetUnlessRemoved() bool {
 		return x.UnlessRemoved
 	}
 	return false
+}
+
+func (x *Meter) GetUnlessErasedAfter() uint64 {
+	if x != nil && x.UnlessErasedAfter != nil {
+		return *x.UnlessErasedAfter
+	}
+	return 0
 }
 
 func (x *Meter) GetHandover() bool {
@@ -877,8 +887,10 @@ type PutMetersResponse struct {
 	MixedKeys []*MixedKeys `protobuf:"bytes,16,rep,name=mixed_keys,json=mixedKeys,proto3" json:"mixed_keys,omitempty"`
 	// The meters of the sessions that are counted as superseded.
 	SupersededDevEuis []uint64 `protobuf:"fixed64,50,rep,packed,name=superseded_dev_euis,json=supersededDevEuis,proto3" json:"superseded_dev_euis,omitempty"`
-	// Meters that were left out under unless_removed. They do not fail the call.
+	// Meters that were left out under unless_removed or unless_erased_after. They do not fail the call.
 	RemovedDevEuis []uint64 `protobuf:"fixed64,51,rep,packed,name=removed_dev_euis,json=removedDevEuis,proto3" json:"removed_dev_euis,omitempty"`
+	// For those of them that have been erased: a stamp, which each later erasure of that meter changes.
+	LastErasures map[uint64]uint64 `protobuf:"bytes,84,rep,name=last_erasures,json=lastErasures,proto3" json:"last_erasures,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// Stored sessions that a try whose answer was lost may have added or changed. Only the Go client sets it, in place of known.
 	PerhapsNew uint32 `protobuf:"varint,80,opt,name=perhaps_new,json=perhapsNew,proto3" json:"perhaps_new,omitempty"`
 	// Meters that were refused because confirmed or adr would change, which a format that they keep shares. A call
@@ -988,6 +1000,13 @@ func (x *PutMetersResponse) GetSupersededDevEuis() []uint64 {
 func (x *PutMetersResponse) GetRemovedDevEuis() []uint64 {
 	if x != nil {
 		return x.RemovedDevEuis
+	}
+	return nil
+}
+
+func (x *PutMetersResponse) GetLastErasures() map[uint64]uint64 {
+	if x != nil {
+		return x.LastErasures
 	}
 	return nil
 }
@@ -5168,7 +5187,7 @@ const file_admin_proto_rawDesc = "" +
 	"\vadmin.proto\x12\n" +
 	"reweave.v1\x1a\n" +
 	"feed.proto\x1a\n" +
-	"keys.proto\x1a\freport.proto\x1a\fresend.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\xa8\t\n" +
+	"keys.proto\x1a\freport.proto\x1a\fresend.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\xf6\t\n" +
 	"\x05Meter\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x1a\n" +
@@ -5194,11 +5213,12 @@ const file_admin_proto_rawDesc = "" +
 	"\bkeep_adr\x184 \x01(\bR\akeepAdr\x12,\n" +
 	"\x12keep_other_formats\x185 \x01(\bR\x10keepOtherFormats\x12\x15\n" +
 	"\x06in_use\x186 \x01(\bR\x05inUse\x12%\n" +
-	"\x0eunless_removed\x187 \x01(\bR\runlessRemoved\x12\x1a\n" +
+	"\x0eunless_removed\x187 \x01(\bR\runlessRemoved\x124\n" +
+	"\x13unless_erased_after\x18\xf0\x01 \x01(\x06H\x02R\x11unlessErasedAfter\x88\x01\x01\x12\x1a\n" +
 	"\bhandover\x18F \x01(\bR\bhandover\x12\x17\n" +
 	"\x06reopen\x18\xd5\x01 \x01(\bR\x06reopen\x12#\n" +
 	"\rframe_version\x18G \x01(\rR\fframeVersion\x12%\n" +
-	"\vexternal_id\x18\xc8\x01 \x01(\tH\x02R\n" +
+	"\vexternal_id\x18\xc8\x01 \x01(\tH\x03R\n" +
 	"externalId\x88\x01\x01\x12\"\n" +
 	"\fkeep_profile\x18\xc9\x01 \x01(\bR\vkeepProfile\x12 \n" +
 	"\fno_app_s_key\x18\xca\x01 \x01(\bR\tnoAppSKey\x122\n" +
@@ -5207,7 +5227,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x0fapp_s_key_since\x18\xd4\x01 \x01(\v2\x15.reweave.v1.KeyChangeR\fappSKeySince\x12.\n" +
 	"\x13disabled_by_unix_ms\x18\xe6\x01 \x01(\x03R\x10disabledByUnixMsB\a\n" +
 	"\x05_typeB\r\n" +
-	"\v_interval_sB\x0e\n" +
+	"\v_interval_sB\x16\n" +
+	"\x14_unless_erased_afterB\x0e\n" +
 	"\f_external_idJ\x06\b\xd3\x01\x10\xd4\x01\"B\n" +
 	"\tKeyChange\x12\x19\n" +
 	"\aunix_ms\x18\x01 \x01(\x03H\x00R\x06unixMs\x12\x14\n" +
@@ -5234,7 +5255,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\"U\n" +
 	"\x10PutMetersRequest\x12)\n" +
 	"\x06meters\x18\x01 \x03(\v2\x11.reweave.v1.MeterR\x06meters\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\fR\x06ticket\"\xb2\x04\n" +
+	"\x06ticket\x18\x02 \x01(\fR\x06ticket\"\xc9\x05\n" +
 	"\x11PutMetersResponse\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\rR\x05added\x12\x18\n" +
 	"\arekeyed\x18\x02 \x01(\rR\arekeyed\x12\x14\n" +
@@ -5248,12 +5269,16 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"mixed_keys\x18\x10 \x03(\v2\x15.reweave.v1.MixedKeysR\tmixedKeys\x12.\n" +
 	"\x13superseded_dev_euis\x182 \x03(\x06R\x11supersededDevEuis\x12(\n" +
-	"\x10removed_dev_euis\x183 \x03(\x06R\x0eremovedDevEuis\x12\x1f\n" +
+	"\x10removed_dev_euis\x183 \x03(\x06R\x0eremovedDevEuis\x12T\n" +
+	"\rlast_erasures\x18T \x03(\v2/.reweave.v1.PutMetersResponse.LastErasuresEntryR\flastErasures\x12\x1f\n" +
 	"\vperhaps_new\x18P \x01(\rR\n" +
 	"perhapsNew\x12/\n" +
 	"\x14shared_flag_dev_euis\x18Q \x03(\x06R\x11sharedFlagDevEuis\x12'\n" +
 	"\x10old_key_dev_euis\x18R \x03(\x06R\roldKeyDevEuis\x121\n" +
-	"\x15still_closed_dev_euis\x18S \x03(\x06R\x12stillClosedDevEuis\"G\n" +
+	"\x15still_closed_dev_euis\x18S \x03(\x06R\x12stillClosedDevEuis\x1a?\n" +
+	"\x11LastErasuresEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"G\n" +
 	"\tMixedKeys\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12!\n" +
 	"\rnew_app_s_key\x18\x02 \x01(\bR\n" +
@@ -5657,7 +5682,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_admin_proto_goTypes = []any{
 	(SessionState)(0),               // 0: reweave.v1.SessionState
 	(*Meter)(nil),                   // 1: reweave.v1.Meter
@@ -5714,132 +5739,134 @@ var file_admin_proto_goTypes = []any{
 	(*DiscardSetAsideResponse)(nil), // 52: reweave.v1.DiscardSetAsideResponse
 	(*AcceptLossRequest)(nil),       // 53: reweave.v1.AcceptLossRequest
 	(*AcceptLossResponse)(nil),      // 54: reweave.v1.AcceptLossResponse
-	nil,                             // 55: reweave.v1.Trend.StalledSEntry
-	(Profile)(0),                    // 56: reweave.v1.Profile
-	(*Reading)(nil),                 // 57: reweave.v1.Reading
-	(*Verdict)(nil),                 // 58: reweave.v1.Verdict
-	(*Forgotten)(nil),               // 59: reweave.v1.Forgotten
-	(*Topology)(nil),                // 60: reweave.v1.Topology
-	(*Forwarder)(nil),               // 61: reweave.v1.Forwarder
-	(Reason)(0),                     // 62: reweave.v1.Reason
-	(*PayloadLooks)(nil),            // 63: reweave.v1.PayloadLooks
-	(*Position)(nil),                // 64: reweave.v1.Position
-	(*Spool)(nil),                   // 65: reweave.v1.Spool
-	(*Resending)(nil),               // 66: reweave.v1.Resending
-	(*Node)(nil),                    // 67: reweave.v1.Node
-	(*Revocation)(nil),              // 68: reweave.v1.Revocation
-	(*Backups)(nil),                 // 69: reweave.v1.Backups
-	(*NamedCount)(nil),              // 70: reweave.v1.NamedCount
-	(*CorrectReadingsRequest)(nil),  // 71: reweave.v1.CorrectReadingsRequest
-	(*AccountsRequest)(nil),         // 72: reweave.v1.AccountsRequest
-	(*Corrections)(nil),             // 73: reweave.v1.Corrections
-	(*Accounts)(nil),                // 74: reweave.v1.Accounts
+	nil,                             // 55: reweave.v1.PutMetersResponse.LastErasuresEntry
+	nil,                             // 56: reweave.v1.Trend.StalledSEntry
+	(Profile)(0),                    // 57: reweave.v1.Profile
+	(*Reading)(nil),                 // 58: reweave.v1.Reading
+	(*Verdict)(nil),                 // 59: reweave.v1.Verdict
+	(*Forgotten)(nil),               // 60: reweave.v1.Forgotten
+	(*Topology)(nil),                // 61: reweave.v1.Topology
+	(*Forwarder)(nil),               // 62: reweave.v1.Forwarder
+	(Reason)(0),                     // 63: reweave.v1.Reason
+	(*PayloadLooks)(nil),            // 64: reweave.v1.PayloadLooks
+	(*Position)(nil),                // 65: reweave.v1.Position
+	(*Spool)(nil),                   // 66: reweave.v1.Spool
+	(*Resending)(nil),               // 67: reweave.v1.Resending
+	(*Node)(nil),                    // 68: reweave.v1.Node
+	(*Revocation)(nil),              // 69: reweave.v1.Revocation
+	(*Backups)(nil),                 // 70: reweave.v1.Backups
+	(*NamedCount)(nil),              // 71: reweave.v1.NamedCount
+	(*CorrectReadingsRequest)(nil),  // 72: reweave.v1.CorrectReadingsRequest
+	(*AccountsRequest)(nil),         // 73: reweave.v1.AccountsRequest
+	(*Corrections)(nil),             // 74: reweave.v1.Corrections
+	(*Accounts)(nil),                // 75: reweave.v1.Accounts
 }
 var file_admin_proto_depIdxs = []int32{
-	56, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
+	57, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
 	6,  // 1: reweave.v1.Meter.other_formats:type_name -> reweave.v1.UplinkFormat
 	2,  // 2: reweave.v1.Meter.app_s_key_since:type_name -> reweave.v1.KeyChange
 	19, // 3: reweave.v1.FoundMeters.meters:type_name -> reweave.v1.MeterInfo
 	1,  // 4: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
 	12, // 5: reweave.v1.PutMetersResponse.conflicts:type_name -> reweave.v1.KeyConflict
 	11, // 6: reweave.v1.PutMetersResponse.mixed_keys:type_name -> reweave.v1.MixedKeys
-	1,  // 7: reweave.v1.RemoveMetersRequest.sessions:type_name -> reweave.v1.Meter
-	17, // 8: reweave.v1.KeptPage.addresses:type_name -> reweave.v1.KeptAddress
-	20, // 9: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
-	56, // 10: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
-	0,  // 11: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
-	6,  // 12: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
-	56, // 13: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
-	22, // 14: reweave.v1.SessionInfo.silence:type_name -> reweave.v1.Silence
-	44, // 15: reweave.v1.SessionInfo.trouble:type_name -> reweave.v1.MeterTrouble
-	21, // 16: reweave.v1.SessionInfo.arrears:type_name -> reweave.v1.Arrears
-	19, // 17: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
-	57, // 18: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
-	58, // 19: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
-	57, // 20: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
-	19, // 21: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
-	57, // 22: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
-	58, // 23: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
-	57, // 24: reweave.v1.MeterHistory.later:type_name -> reweave.v1.Reading
-	59, // 25: reweave.v1.MeterHistory.forgotten:type_name -> reweave.v1.Forgotten
-	44, // 26: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
-	29, // 27: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
-	20, // 28: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
-	44, // 29: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
-	60, // 30: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
-	32, // 31: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
-	33, // 32: reweave.v1.NodeStatus.slow:type_name -> reweave.v1.SlowNode
-	39, // 33: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
-	43, // 34: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
-	44, // 35: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
-	57, // 36: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
-	37, // 37: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
-	36, // 38: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
-	35, // 39: reweave.v1.NodeStatus.troubled_meters:type_name -> reweave.v1.TroubledMeter
-	34, // 40: reweave.v1.NodeStatus.second_pass:type_name -> reweave.v1.SecondPassStatus
-	61, // 41: reweave.v1.NodeStatus.forwarders:type_name -> reweave.v1.Forwarder
-	62, // 42: reweave.v1.TroubledMeter.reason:type_name -> reweave.v1.Reason
-	38, // 43: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
-	41, // 44: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
-	42, // 45: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
-	40, // 46: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
-	63, // 47: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
-	55, // 48: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
-	12, // 49: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
-	64, // 50: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
-	65, // 51: reweave.v1.StationStatus.spool:type_name -> reweave.v1.Spool
-	66, // 52: reweave.v1.StationStatus.resending:type_name -> reweave.v1.Resending
-	56, // 53: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
-	67, // 54: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
-	48, // 55: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
-	68, // 56: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
-	47, // 57: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
-	46, // 58: reweave.v1.TopologyChange.recover:type_name -> reweave.v1.RecoveryStep
-	69, // 59: reweave.v1.TopologyChange.set_backups:type_name -> reweave.v1.Backups
-	69, // 60: reweave.v1.TopologyChange.backed_up:type_name -> reweave.v1.Backups
-	70, // 61: reweave.v1.RecoveryStep.imported:type_name -> reweave.v1.NamedCount
-	67, // 62: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
-	7,  // 63: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
-	9,  // 64: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
-	9,  // 65: reweave.v1.Admin.ConfigureMeters:input_type -> reweave.v1.PutMetersRequest
-	13, // 66: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
-	13, // 67: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
-	18, // 68: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
-	4,  // 69: reweave.v1.Admin.FindMeters:input_type -> reweave.v1.FindMetersRequest
-	23, // 70: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
-	25, // 71: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
-	71, // 72: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
-	27, // 73: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
-	15, // 74: reweave.v1.Admin.ListKept:input_type -> reweave.v1.ListKeptRequest
-	72, // 75: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
-	30, // 76: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
-	45, // 77: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
-	53, // 78: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
-	49, // 79: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
-	51, // 80: reweave.v1.Admin.DiscardSetAside:input_type -> reweave.v1.DiscardSetAsideRequest
-	8,  // 81: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
-	10, // 82: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
-	3,  // 83: reweave.v1.Admin.ConfigureMeters:output_type -> reweave.v1.ConfigureMetersResponse
-	14, // 84: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
-	14, // 85: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
-	19, // 86: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
-	5,  // 87: reweave.v1.Admin.FindMeters:output_type -> reweave.v1.FoundMeters
-	24, // 88: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
-	26, // 89: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
-	73, // 90: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
-	28, // 91: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
-	16, // 92: reweave.v1.Admin.ListKept:output_type -> reweave.v1.KeptPage
-	74, // 93: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
-	31, // 94: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
-	60, // 95: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
-	54, // 96: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
-	50, // 97: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
-	52, // 98: reweave.v1.Admin.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
-	81, // [81:99] is the sub-list for method output_type
-	63, // [63:81] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	55, // 7: reweave.v1.PutMetersResponse.last_erasures:type_name -> reweave.v1.PutMetersResponse.LastErasuresEntry
+	1,  // 8: reweave.v1.RemoveMetersRequest.sessions:type_name -> reweave.v1.Meter
+	17, // 9: reweave.v1.KeptPage.addresses:type_name -> reweave.v1.KeptAddress
+	20, // 10: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
+	57, // 11: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
+	0,  // 12: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
+	6,  // 13: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
+	57, // 14: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
+	22, // 15: reweave.v1.SessionInfo.silence:type_name -> reweave.v1.Silence
+	44, // 16: reweave.v1.SessionInfo.trouble:type_name -> reweave.v1.MeterTrouble
+	21, // 17: reweave.v1.SessionInfo.arrears:type_name -> reweave.v1.Arrears
+	19, // 18: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
+	58, // 19: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
+	59, // 20: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
+	58, // 21: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
+	19, // 22: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
+	58, // 23: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
+	59, // 24: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
+	58, // 25: reweave.v1.MeterHistory.later:type_name -> reweave.v1.Reading
+	60, // 26: reweave.v1.MeterHistory.forgotten:type_name -> reweave.v1.Forgotten
+	44, // 27: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
+	29, // 28: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
+	20, // 29: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
+	44, // 30: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
+	61, // 31: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
+	32, // 32: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
+	33, // 33: reweave.v1.NodeStatus.slow:type_name -> reweave.v1.SlowNode
+	39, // 34: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
+	43, // 35: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
+	44, // 36: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
+	58, // 37: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
+	37, // 38: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
+	36, // 39: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
+	35, // 40: reweave.v1.NodeStatus.troubled_meters:type_name -> reweave.v1.TroubledMeter
+	34, // 41: reweave.v1.NodeStatus.second_pass:type_name -> reweave.v1.SecondPassStatus
+	62, // 42: reweave.v1.NodeStatus.forwarders:type_name -> reweave.v1.Forwarder
+	63, // 43: reweave.v1.TroubledMeter.reason:type_name -> reweave.v1.Reason
+	38, // 44: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
+	41, // 45: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
+	42, // 46: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
+	40, // 47: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
+	64, // 48: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
+	56, // 49: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
+	12, // 50: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
+	65, // 51: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
+	66, // 52: reweave.v1.StationStatus.spool:type_name -> reweave.v1.Spool
+	67, // 53: reweave.v1.StationStatus.resending:type_name -> reweave.v1.Resending
+	57, // 54: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
+	68, // 55: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
+	48, // 56: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
+	69, // 57: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
+	47, // 58: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
+	46, // 59: reweave.v1.TopologyChange.recover:type_name -> reweave.v1.RecoveryStep
+	70, // 60: reweave.v1.TopologyChange.set_backups:type_name -> reweave.v1.Backups
+	70, // 61: reweave.v1.TopologyChange.backed_up:type_name -> reweave.v1.Backups
+	71, // 62: reweave.v1.RecoveryStep.imported:type_name -> reweave.v1.NamedCount
+	68, // 63: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
+	7,  // 64: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
+	9,  // 65: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
+	9,  // 66: reweave.v1.Admin.ConfigureMeters:input_type -> reweave.v1.PutMetersRequest
+	13, // 67: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
+	13, // 68: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
+	18, // 69: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
+	4,  // 70: reweave.v1.Admin.FindMeters:input_type -> reweave.v1.FindMetersRequest
+	23, // 71: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
+	25, // 72: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
+	72, // 73: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
+	27, // 74: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
+	15, // 75: reweave.v1.Admin.ListKept:input_type -> reweave.v1.ListKeptRequest
+	73, // 76: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
+	30, // 77: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
+	45, // 78: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
+	53, // 79: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
+	49, // 80: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
+	51, // 81: reweave.v1.Admin.DiscardSetAside:input_type -> reweave.v1.DiscardSetAsideRequest
+	8,  // 82: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
+	10, // 83: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
+	3,  // 84: reweave.v1.Admin.ConfigureMeters:output_type -> reweave.v1.ConfigureMetersResponse
+	14, // 85: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
+	14, // 86: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
+	19, // 87: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
+	5,  // 88: reweave.v1.Admin.FindMeters:output_type -> reweave.v1.FoundMeters
+	24, // 89: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
+	26, // 90: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
+	74, // 91: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
+	28, // 92: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
+	16, // 93: reweave.v1.Admin.ListKept:output_type -> reweave.v1.KeptPage
+	75, // 94: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
+	31, // 95: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
+	61, // 96: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
+	54, // 97: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
+	50, // 98: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
+	52, // 99: reweave.v1.Admin.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
+	82, // [82:100] is the sub-list for method output_type
+	64, // [64:82] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -5880,7 +5907,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   55,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

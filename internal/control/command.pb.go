@@ -3134,7 +3134,9 @@ type Meters struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	DevEuis []uint64               `protobuf:"fixed64,1,rep,packed,name=dev_euis,json=devEuis,proto3" json:"dev_euis,omitempty"`
 	// destroy_keys: as in SessionRefs.
-	AtUnixMs      int64 `protobuf:"varint,2,opt,name=at_unix_ms,json=atUnixMs,proto3" json:"at_unix_ms,omitempty"`
+	AtUnixMs int64 `protobuf:"varint,2,opt,name=at_unix_ms,json=atUnixMs,proto3" json:"at_unix_ms,omitempty"`
+	// list: the result is to have last_erasures.
+	WithErasures  bool `protobuf:"varint,3,opt,name=with_erasures,json=withErasures,proto3" json:"with_erasures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3181,6 +3183,13 @@ func (x *Meters) GetAtUnixMs() int64 {
 		return x.AtUnixMs
 	}
 	return 0
+}
+
+func (x *Meters) GetWithErasures() bool {
+	if x != nil {
+		return x.WithErasures
+	}
+	return false
 }
 
 type Position struct {
@@ -3637,6 +3646,8 @@ type Result struct {
 	// erase: its time of day, and the keys at its refs.
 	ErasedUnixMs int64        `protobuf:"varint,72,opt,name=erased_unix_ms,json=erasedUnixMs,proto3" json:"erased_unix_ms,omitempty"`
 	ErasedKeys   []*ErasedKey `protobuf:"bytes,73,rep,name=erased_keys,json=erasedKeys,proto3" json:"erased_keys,omitempty"`
+	// list: as in PutMetersResponse.
+	LastErasures map[uint64]uint64 `protobuf:"bytes,76,rep,name=last_erasures,json=lastErasures,proto3" json:"last_erasures,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// On every result of a sealed shard.
 	Children      []uint32 `protobuf:"varint,80,rep,packed,name=children,proto3" json:"children,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3914,6 +3925,13 @@ func (x *Result) GetErasedUnixMs() int64 {
 func (x *Result) GetErasedKeys() []*ErasedKey {
 	if x != nil {
 		return x.ErasedKeys
+	}
+	return nil
+}
+
+func (x *Result) GetLastErasures() map[uint64]uint64 {
+	if x != nil {
+		return x.LastErasures
 	}
 	return nil
 }
@@ -4269,11 +4287,12 @@ const file_command_proto_rawDesc = "" +
 	"\x06thawed\x18\x03 \x01(\bR\x06thawed\x12\x19\n" +
 	"\blast_day\x18\x04 \x01(\rR\alastDay\x12\x14\n" +
 	"\x05ended\x18\x05 \x01(\bR\x05ended\x12\x18\n" +
-	"\adormant\x18\x06 \x01(\bR\adormant\"A\n" +
+	"\adormant\x18\x06 \x01(\bR\adormant\"f\n" +
 	"\x06Meters\x12\x19\n" +
 	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\x12\x1c\n" +
 	"\n" +
-	"at_unix_ms\x18\x02 \x01(\x03R\batUnixMs\"[\n" +
+	"at_unix_ms\x18\x02 \x01(\x03R\batUnixMs\x12#\n" +
+	"\rwith_erasures\x18\x03 \x01(\bR\fwithErasures\"[\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x19\n" +
@@ -4303,7 +4322,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05began\x18\x05 \x01(\x04R\x05began\"D\n" +
 	"\x06Settle\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
-	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\xa3\v\n" +
+	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\xb7\f\n" +
 	"\x06Result\x125\n" +
 	"\x05heard\x18\xb6\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x05heard\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x14\n" +
@@ -4341,8 +4360,12 @@ const file_command_proto_rawDesc = "" +
 	"\x05epoch\x18G \x01(\rR\x05epoch\x12$\n" +
 	"\x0eerased_unix_ms\x18H \x01(\x03R\ferasedUnixMs\x12>\n" +
 	"\verased_keys\x18I \x03(\v2\x1d.reweave.control.v1.ErasedKeyR\n" +
-	"erasedKeys\x12\x1a\n" +
-	"\bchildren\x18P \x03(\rR\bchildren\"G\n" +
+	"erasedKeys\x12Q\n" +
+	"\rlast_erasures\x18L \x03(\v2,.reweave.control.v1.Result.LastErasuresEntryR\flastErasures\x12\x1a\n" +
+	"\bchildren\x18P \x03(\rR\bchildren\x1a?\n" +
+	"\x11LastErasuresEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"G\n" +
 	"\vLateAnswers\x128\n" +
 	"\aanswers\x18\x01 \x03(\v2\x1e.reweave.control.v1.LateAnswerR\aanswers\"A\n" +
 	"\n" +
@@ -4369,7 +4392,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_command_proto_goTypes = []any{
 	(Standing)(0),              // 0: reweave.control.v1.Standing
 	(Put_As)(0),                // 1: reweave.control.v1.Put.As
@@ -4411,18 +4434,19 @@ var file_command_proto_goTypes = []any{
 	(*LateAnswers)(nil),        // 37: reweave.control.v1.LateAnswers
 	(*LateAnswer)(nil),         // 38: reweave.control.v1.LateAnswer
 	nil,                        // 39: reweave.control.v1.Ticket.ClocksEntry
-	(*api.TopologyChange)(nil), // 40: reweave.v1.TopologyChange
-	(*api.Node)(nil),           // 41: reweave.v1.Node
-	(*api.HashRange)(nil),      // 42: reweave.v1.HashRange
-	(*api.Arrears)(nil),        // 43: reweave.v1.Arrears
-	(*api.MeterTrouble)(nil),   // 44: reweave.v1.MeterTrouble
-	(*api.Silence)(nil),        // 45: reweave.v1.Silence
-	(*api.Meter)(nil),          // 46: reweave.v1.Meter
-	(api.Profile)(0),           // 47: reweave.v1.Profile
-	(*api.Span)(nil),           // 48: reweave.v1.Span
-	(*api.SessionInfo)(nil),    // 49: reweave.v1.SessionInfo
-	(*api.Topology)(nil),       // 50: reweave.v1.Topology
-	(*api.KeyConflict)(nil),    // 51: reweave.v1.KeyConflict
+	nil,                        // 40: reweave.control.v1.Result.LastErasuresEntry
+	(*api.TopologyChange)(nil), // 41: reweave.v1.TopologyChange
+	(*api.Node)(nil),           // 42: reweave.v1.Node
+	(*api.HashRange)(nil),      // 43: reweave.v1.HashRange
+	(*api.Arrears)(nil),        // 44: reweave.v1.Arrears
+	(*api.MeterTrouble)(nil),   // 45: reweave.v1.MeterTrouble
+	(*api.Silence)(nil),        // 46: reweave.v1.Silence
+	(*api.Meter)(nil),          // 47: reweave.v1.Meter
+	(api.Profile)(0),           // 48: reweave.v1.Profile
+	(*api.Span)(nil),           // 49: reweave.v1.Span
+	(*api.SessionInfo)(nil),    // 50: reweave.v1.SessionInfo
+	(*api.Topology)(nil),       // 51: reweave.v1.Topology
+	(*api.KeyConflict)(nil),    // 52: reweave.v1.KeyConflict
 }
 var file_command_proto_depIdxs = []int32{
 	10, // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
@@ -4465,61 +4489,62 @@ var file_command_proto_depIdxs = []int32{
 	20, // 37: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
 	5,  // 38: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
 	22, // 39: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
-	40, // 40: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	41, // 41: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	41, // 40: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	42, // 41: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
 	6,  // 42: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
 	4,  // 43: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
 	7,  // 44: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
 	24, // 45: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
 	8,  // 46: reweave.control.v1.Reimports.refs:type_name -> reweave.control.v1.SessionRef
-	42, // 47: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
+	43, // 47: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
 	39, // 48: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
-	43, // 49: reweave.control.v1.SessionRef.arrears:type_name -> reweave.v1.Arrears
-	44, // 50: reweave.control.v1.SessionRef.trouble:type_name -> reweave.v1.MeterTrouble
+	44, // 49: reweave.control.v1.SessionRef.arrears:type_name -> reweave.v1.Arrears
+	45, // 50: reweave.control.v1.SessionRef.trouble:type_name -> reweave.v1.MeterTrouble
 	9,  // 51: reweave.control.v1.SessionRef.hearings:type_name -> reweave.control.v1.Hearing
-	45, // 52: reweave.control.v1.SessionRef.early_silence:type_name -> reweave.v1.Silence
+	46, // 52: reweave.control.v1.SessionRef.early_silence:type_name -> reweave.v1.Silence
 	8,  // 53: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	42, // 54: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
+	43, // 54: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
 	8,  // 55: reweave.control.v1.Regain.refs:type_name -> reweave.control.v1.SessionRef
-	46, // 56: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	45, // 57: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
-	43, // 58: reweave.control.v1.Put.arrears:type_name -> reweave.v1.Arrears
-	44, // 59: reweave.control.v1.Put.troubles:type_name -> reweave.v1.MeterTrouble
+	47, // 56: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	46, // 57: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
+	44, // 58: reweave.control.v1.Put.arrears:type_name -> reweave.v1.Arrears
+	45, // 59: reweave.control.v1.Put.troubles:type_name -> reweave.v1.MeterTrouble
 	1,  // 60: reweave.control.v1.Put.as:type_name -> reweave.control.v1.Put.As
 	15, // 61: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
 	8,  // 62: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
-	46, // 63: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
-	46, // 64: reweave.control.v1.SettingsChange.beside:type_name -> reweave.v1.Meter
+	47, // 63: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
+	47, // 64: reweave.control.v1.SettingsChange.beside:type_name -> reweave.v1.Meter
 	16, // 65: reweave.control.v1.WriteIDs.ids:type_name -> reweave.control.v1.ExternalID
 	16, // 66: reweave.control.v1.WriteIDs.drop_bearers:type_name -> reweave.control.v1.ExternalID
 	16, // 67: reweave.control.v1.WriteIDs.add_bearers:type_name -> reweave.control.v1.ExternalID
 	8,  // 68: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
 	8,  // 69: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
 	21, // 70: reweave.control.v1.Erase.keys:type_name -> reweave.control.v1.ErasedKey
-	46, // 71: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
-	47, // 72: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
+	47, // 71: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
+	48, // 72: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
 	27, // 73: reweave.control.v1.ColdKeys.former_keys:type_name -> reweave.control.v1.FormerKey
 	8,  // 74: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
-	48, // 75: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	49, // 75: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
 	8,  // 76: reweave.control.v1.Result.heard:type_name -> reweave.control.v1.SessionRef
 	0,  // 77: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
 	8,  // 78: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	49, // 79: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	48, // 80: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	50, // 81: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	51, // 82: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	50, // 79: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	49, // 80: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	51, // 81: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	52, // 82: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
 	8,  // 83: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
 	8,  // 84: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
 	19, // 85: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
 	28, // 86: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
 	16, // 87: reweave.control.v1.Result.external_ids:type_name -> reweave.control.v1.ExternalID
 	21, // 88: reweave.control.v1.Result.erased_keys:type_name -> reweave.control.v1.ErasedKey
-	38, // 89: reweave.control.v1.LateAnswers.answers:type_name -> reweave.control.v1.LateAnswer
-	90, // [90:90] is the sub-list for method output_type
-	90, // [90:90] is the sub-list for method input_type
-	90, // [90:90] is the sub-list for extension type_name
-	90, // [90:90] is the sub-list for extension extendee
-	0,  // [0:90] is the sub-list for field type_name
+	40, // 89: reweave.control.v1.Result.last_erasures:type_name -> reweave.control.v1.Result.LastErasuresEntry
+	38, // 90: reweave.control.v1.LateAnswers.answers:type_name -> reweave.control.v1.LateAnswer
+	91, // [91:91] is the sub-list for method output_type
+	91, // [91:91] is the sub-list for method input_type
+	91, // [91:91] is the sub-list for extension type_name
+	91, // [91:91] is the sub-list for extension extendee
+	0,  // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -4594,7 +4619,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -13,3 +13,11 @@ With `CASE=returning`, the meter had been removed while the server still had it.
 And `askAbout` in `internal/ops/metersync/ask.go` gives a second answer no `UnlessRemoved`, however long it then waits. By reading, such an answer is also saved in the `.joins` file, and put again for up to 48 hours.
 
 **Script.** `experiments/finds/testdata/clients5/old-answer-undoes-an-erasure`.
+
+**Fix.** A put's look-up also asks each home shard for the stamp of the meter's last erasure, which is the shard's clock at that time. A first answer is refused if there is one, and the refusal carries it.
+The second answer names that stamp in `unless_erased_after`, so only a later erasure refuses it, however long it waits or is saved. No two machines' clocks are compared, and no shard's state changes.
+A node of release 0.6 ignores both fields, so the fault remains until every node is upgraded.
+
+**Left.** `meters remove` leaves no trace of a meter that has no live session: see `old-answer-undoes-a-removal.md`.
+
+**Tests.** `TestOldKnowledgeUndoesNoErasure` and `TestASecondAnswerDoesNotUndoALaterErasure`.

@@ -22,26 +22,48 @@ import (
 // knownMeters has the sessions of some meters, oldest first.
 type knownMeters map[uint64][]*api.SessionInfo
 
+// erasures has the stamps of some meters' last erasures. They are the only trace of one that had no session.
+type erasures map[uint64]uint64
+
 // lookUp returns those of the meters whose put depends on them, with the pending ones first. It changes nothing in the cluster.
-func (g Registry) lookUp(ctx context.Context, meters []*api.Meter) (knownMeters, error) {
+func (g Registry) lookUp(ctx context.Context, meters []*api.Meter) (knownMeters, erasures, error) {
 	var euis []uint64
 	for _, m := range meters {
-		if isPartial(m) || m.UnlessRemoved {
+		if isPartial(m) || heedsErasures(m) {
 			euis = append(euis, m.DevEui)
 		}
 	}
 	slices.Sort(euis)
-	listed, err := g.listings(ctx, slices.Compact(euis))
+	withErasures := slices.ContainsFunc(meters, heedsErasures)
+	homes, err := control.Scatter(ctx, g.Shards, slices.Compact(euis), g.homeOf, func(euis []uint64) *control.Command {
+		return &control.Command{Op: &control.Command_List{List: &control.Meters{DevEuis: euis, WithErasures: withErasures}}}
+	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
+	}
+	listed, erased := allRefs(homes), erasures{}
+	for _, home := range homes {
+		maps.Copy(erased, home.GetLastErasures())
 	}
 	// A shard takes a pending session for a current one, and the last of those is a meter's model.
 	pending := slices.DeleteFunc(slices.Clone(listed), func(ref *control.SessionRef) bool { return !ref.Pending })
 	known, err := g.byMeter(ctx, append(pending, slices.DeleteFunc(listed, (*control.SessionRef).GetPending)...))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return known, g.putCurrentLast(ctx, known)
+	return known, erased, g.putCurrentLast(ctx, known)
+}
+
+func heedsErasures(m *api.Meter) bool { return m.UnlessRemoved || m.UnlessErasedAfter != nil }
+
+func (e erasures) of(euis []uint64) erasures {
+	some := erasures{}
+	for _, eui := range euis {
+		if stamp, has := e[eui]; has {
+			some[eui] = stamp
+		}
+	}
+	return some
 }
 
 // putCurrentLast does the same for removed meters. Their homes have forgotten which sessions were pending, but an offer's shard knows beside which it stood.
@@ -74,10 +96,12 @@ func (g Registry) byMeter(ctx context.Context, refs []*control.SessionRef) (know
 	return known, err
 }
 
-func (known knownMeters) leaveOutRemoved(meters []*api.Meter) (rest []*api.Meter, removed []uint64) {
+func (known knownMeters) leaveOutRemoved(meters []*api.Meter, erased erasures) (rest []*api.Meter, removed []uint64) {
 	rest = make([]*api.Meter, 0, len(meters))
 	for _, m := range meters {
-		if all := known[m.DevEui]; m.UnlessRemoved && len(all) > 0 && !slices.ContainsFunc(all, isLive) {
+		all, stamp := known[m.DevEui], erased[m.DevEui]
+		erasedSince := heedsErasures(m) && stamp != 0 && stamp != m.GetUnlessErasedAfter()
+		if (erasedSince || m.UnlessRemoved && len(all) > 0) && !slices.ContainsFunc(all, isLive) {
 			removed = append(removed, m.DevEui)
 		} else {
 			rest = append(rest, m)

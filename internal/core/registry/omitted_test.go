@@ -90,6 +90,35 @@ func TestOldKnowledgeUndoesNoRemoval(t *testing.T) {
 	}
 }
 
+func TestOldKnowledgeUndoesNoErasure(t *testing.T) {
+	for _, hadIt := range []bool{false, true} {
+		c, g := newCluster(3)
+		if hadIt {
+			mustPut(t, g, joined(1, 1))
+		}
+		refusedAfterErasure := func(guard *api.Meter) *api.Meter {
+			t.Helper()
+			c.pass(t, time.Second)
+			if _, err := g.EraseMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}}); err != nil {
+				t.Fatal(err)
+			}
+			r := mustPut(t, g, with(joined(1, 2), guard))
+			if fmt.Sprint(r.RemovedDevEuis) != "[1]" || r.Added != 0 {
+				t.Fatalf("if the cluster had the meter (%t), a put with %v gives %v", hadIt, guard, r)
+			}
+			return &api.Meter{UnlessErasedAfter: new(r.LastErasures[1])}
+		}
+		refusedAfterErasure(&api.Meter{UnlessErasedAfter: new(uint64(0))})
+		fresh := refusedAfterErasure(refusedAfterErasure(&api.Meter{UnlessRemoved: true}))
+		if r := mustPut(t, g, with(joined(1, 2), fresh)); r.Added != 1 {
+			t.Errorf("knowledge from after the erasure gives %v", r)
+		}
+		if r := mustPut(t, g, with(joined(1, 3), &api.Meter{UnlessRemoved: true})); r.Rekeyed != 1 {
+			t.Errorf("the next join gives %v", r)
+		}
+	}
+}
+
 // freeDueRows does the leaders' sweep at once.
 func (c *cluster) freeDueRows(t *testing.T) {
 	for number := range c.states {

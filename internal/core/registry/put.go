@@ -96,11 +96,11 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 	if err != nil {
 		return nil, err
 	}
-	known, err := g.lookUp(ctx, meters)
+	known, erased, err := g.lookUp(ctx, meters)
 	if err != nil {
 		return nil, err
 	}
-	meters, removed := known.leaveOutRemoved(meters)
+	meters, removed := known.leaveOutRemoved(meters, erased)
 	meters, sharedFlag, err := known.fillOmitted(meters)
 	if err != nil {
 		return nil, err
@@ -140,7 +140,7 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 	}
 	response := listed.count(stored)
 	response.MixedKeys, response.RemovedDevEuis, response.Conflicts = mixed, removed, append(response.Conflicts, twins...)
-	response.SharedFlagDevEuis = sharedFlag
+	response.SharedFlagDevEuis, response.LastErasures = sharedFlag, erased.of(removed)
 	if g.OnAppKeyChange != nil {
 		for _, change := range stored.appKeys {
 			g.OnAppKeyChange(change)

@@ -8,6 +8,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/consumers"
+	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/stats"
@@ -33,7 +34,11 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 	case *control.Command_Strike:
 		return l.directory.List(op.Strike.GetDevEuis(), true)
 	case *control.Command_List:
-		return l.directory.List(op.List.GetDevEuis(), false)
+		result := l.directory.List(op.List.GetDevEuis(), false)
+		if op.List.GetWithErasures() {
+			result.LastErasures = l.erased.Heard(erased.Whenever).Stamps(op.List.GetDevEuis())
+		}
+		return result
 	case *control.Command_Unlist:
 		return l.directory.Unlist(op.Unlist.GetRefs())
 	case *control.Command_Forget:

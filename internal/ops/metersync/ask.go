@@ -115,7 +115,10 @@ func (s *Syncer) askAbout(ctx context.Context, l *lookup, device Device) answer 
 		}
 	}
 	for _, m := range a.sessions {
-		a.eui, m.KeysChangeTogether, m.InUse, m.UnlessRemoved = m.DevEui, l.by != byOperator, true, !l.returning
+		a.eui, m.KeysChangeTogether, m.InUse, m.UnlessRemoved = m.DevEui, l.by != byOperator, true, l.returning == nil
+		if l.returning != nil {
+			m.UnlessErasedAfter = new(l.returning.lastErasures[m.DevEui])
+		}
 	}
 	return a
 }

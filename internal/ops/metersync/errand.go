@@ -55,11 +55,14 @@ func (e *errand) settle(a answer) {
 // finish returns once every device is settled. None may be admitted afterwards.
 func (e *errand) finish(ctx context.Context) error { return e.unsettled.Acquire(ctx, mostUnstored) }
 
+// refusal has the stamps of the erasures that came before a second question, by meter. Its answer may undo those, and no later one.
+type refusal struct{ lastErasures map[uint64]uint64 }
+
 // lookup is a place among an errand's questions to the server.
 type lookup struct {
 	*errand
-	// returning says that the cluster has refused the device's last answer, since its meter has been removed.
-	returning bool
+	// returning is set if the cluster has refused the device's last answer, since its meter has been removed.
+	returning *refusal
 	// passed is called once, when nothing should wait for this lookup any longer.
 	passed func()
 
@@ -67,7 +70,7 @@ type lookup struct {
 	holds *semaphore.Weighted // quick, slow, or nil once it has ended
 }
 
-func (e *errand) beginLookup(ctx context.Context, returning bool, passed func()) (*lookup, error) {
+func (e *errand) beginLookup(ctx context.Context, returning *refusal, passed func()) (*lookup, error) {
 	return &lookup{errand: e, returning: returning, passed: passed, holds: e.quick}, e.quick.Acquire(ctx, 1)
 }
 
@@ -101,7 +104,7 @@ func (s *Syncer) inquire(ctx context.Context, l *lookup, device Device) (wasSlow
 }
 
 // askTogether queues the answers about some admitted devices side by side. It does not wait for the slow ones, which follow singly.
-func (s *Syncer) askTogether(ctx context.Context, e *errand, devices []Device, returning bool) {
+func (s *Syncer) askTogether(ctx context.Context, e *errand, devices []Device, returning *refusal) {
 	var quick sync.WaitGroup
 	for _, device := range devices {
 		l, err := e.beginLookup(ctx, returning, quick.Done)

@@ -176,6 +176,33 @@ func TestAnAnswerFromBeforeAnErasureDoesNotUndoIt(t *testing.T) {
 	}
 }
 
+func TestASecondAnswerDoesNotUndoALaterErasure(t *testing.T) {
+	var erasures atomic.Uint64 // one before each of the first two puts
+	deleted := meter{number: 3}.eui()
+	a := altered{direct: newDirect(20), device: func(id string, found *meterlist.Device) {
+		if id == "3" && erasures.Load() > 1 {
+			*found = meterlist.Device{}
+		}
+	}}
+	a.put = func(meters []*api.Meter) (*api.PutMetersResponse, error) {
+		for _, m := range meters {
+			if m.DevEui != deleted {
+				continue
+			}
+			if erasures.Load() == 1 && m.GetUnlessErasedAfter() != 1 {
+				t.Errorf("the second answer has the stamp %d", m.GetUnlessErasedAfter())
+			}
+			if stamp := erasures.Add(1); m.UnlessRemoved || m.UnlessErasedAfter != nil {
+				return &api.PutMetersResponse{RemovedDevEuis: []uint64{deleted}, LastErasures: map[uint64]uint64{deleted: stamp}}, nil
+			}
+		}
+		return nil, nil
+	}
+	if err := a.once(t); err != nil || a.has(3, 1) || erasures.Load() != 2 {
+		t.Errorf("after %d erasures, the deleted device is stored: %t (%v)", erasures.Load(), a.has(3, 1), err)
+	}
+}
+
 func TestAnOutageThatLooksLikeDevicesFaultsSkipsNone(t *testing.T) {
 	var lists atomic.Int32
 	down := func() bool { return lists.Load() >= 2 && lists.Load() < 30 } // from the round's first page on

@@ -53,7 +53,7 @@ func (s *Syncer) followJoins(ctx context.Context) error {
 		if err := s.joins.admit(ctx, 1); err != nil {
 			return err
 		}
-		l, err := s.joins.beginLookup(ctx, false, func() {})
+		l, err := s.joins.beginLookup(ctx, nil, func() {})
 		if err != nil {
 			return err
 		}

@@ -167,6 +167,6 @@ func (s *Syncer) visit(ctx context.Context, e *errand, devices []Device) error {
 	if err := e.admit(ctx, len(devices)); err != nil {
 		return err
 	}
-	s.askTogether(ctx, e, devices, false)
+	s.askTogether(ctx, e, devices, nil)
 	return s.backlog.awaitStored(ctx)
 }

@@ -46,7 +46,7 @@ func (s *Syncer) store(ctx context.Context, e *errand, answers []answer) error {
 	if err != nil {
 		return err
 	}
-	if answers, err = s.askAgainAboutRemoved(ctx, e, answers, response.RemovedDevEuis); err != nil {
+	if answers, err = s.askAgainAboutRemoved(ctx, e, answers, response); err != nil {
 		return err
 	}
 	noteRefusals(answers, response)
@@ -70,11 +70,11 @@ func (s *Syncer) store(ctx context.Context, e *errand, answers []answer) error {
 
 // askAgainAboutRemoved has what the server says now put for the meters that the cluster has removed, and returns the other answers.
 // An operator deletes a device and then erases its meter, and an answer from before both must not bring it back.
-func (s *Syncer) askAgainAboutRemoved(ctx context.Context, e *errand, answers []answer, removed []uint64) (rest []answer, _ error) {
+func (s *Syncer) askAgainAboutRemoved(ctx context.Context, e *errand, answers []answer, response *api.PutMetersResponse) (rest []answer, _ error) {
 	var devices []Device
 	var joins []answer
 	for _, a := range answers {
-		if len(a.sessions) == 0 || !slices.Contains(removed, a.eui) {
+		if len(a.sessions) == 0 || !slices.Contains(response.RemovedDevEuis, a.eui) {
 			rest = append(rest, a)
 			continue
 		}
@@ -85,7 +85,7 @@ func (s *Syncer) askAgainAboutRemoved(ctx context.Context, e *errand, answers []
 	}
 	err := s.removeDisabled(ctx, joins)
 	if err == nil && len(devices) > 0 {
-		s.asking.Go(func() { s.askTogether(ctx, e, devices, true) })
+		s.asking.Go(func() { s.askTogether(ctx, e, devices, &refusal{response.LastErasures}) })
 	}
 	return rest, err
 }

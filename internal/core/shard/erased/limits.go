@@ -141,6 +141,19 @@ type Heard struct {
 // Heard returns that view.
 func (l *List) Heard(unixMs int64) Heard { return Heard{l, unixMs} }
 
+// Stamps tells some meters' last erasures from their earlier ones, by the shard's clock. No stamp is 0.
+func (h Heard) Stamps(euis []uint64) map[uint64]uint64 {
+	stamps, byEUI := map[uint64]uint64{}, h.l.indexed().byEUI
+	for _, eui := range euis {
+		for _, r := range byEUI[eui] {
+			if r.covers(h.unixMs) {
+				stamps[eui] = max(stamps[eui], uint64(r.at)+1)
+			}
+		}
+	}
+	return stamps
+}
+
 // HasAny reports whether any meter's erasure is left.
 func (h Heard) HasAny() bool {
 	for _, rs := range h.l.indexed().byEUI {
