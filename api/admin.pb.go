@@ -129,6 +129,9 @@ type Meter struct {
 	// Leave it out if the meter has been erased after the erasure with this stamp, which is from PutMetersResponse.last_erasures, or 0 for none.
 	// A node of release 0.6 ignores this.
 	UnlessErasedAfter *uint64 `protobuf:"fixed64,240,opt,name=unless_erased_after,json=unlessErasedAfter,proto3,oneof" json:"unless_erased_after,omitempty"`
+	// Sessions that its network server had before this one, named as in SessionInfo. If one of those has been put late, and so has
+	// replaced this one, this one becomes current again, provided that it is still live. A node of release 0.6 ignores this.
+	LaterThan []uint64 `protobuf:"fixed64,241,rep,packed,name=later_than,json=laterThan,proto3" json:"later_than,omitempty"`
 	// If the meter is new, another system has delivered its readings below next_fcnt, so close those counters to
 	// all but the frames that are already kept. Before format level 5, every new meter is put so.
 	Handover bool `protobuf:"varint,70,opt,name=handover,proto3" json:"handover,omitempty"`
@@ -349,6 +352,13 @@ func (x *Meter) GetUnlessErasedAfter() uint64 {
 		return *x.UnlessErasedAfter
 	}
 	return 0
+}
+
+func (x *Meter) GetLaterThan() []uint64 {
+	if x != nil {
+		return x.LaterThan
+	}
+	return nil
 }
 
 func (x *Meter) GetHandover() bool {
@@ -5187,7 +5197,8 @@ const file_admin_proto_rawDesc = "" +
 	"\vadmin.proto\x12\n" +
 	"reweave.v1\x1a\n" +
 	"feed.proto\x1a\n" +
-	"keys.proto\x1a\freport.proto\x1a\fresend.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\xf6\t\n" +
+	"keys.proto\x1a\freport.proto\x1a\fresend.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\x96\n" +
+	"\n" +
 	"\x05Meter\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x1a\n" +
@@ -5214,7 +5225,9 @@ const file_admin_proto_rawDesc = "" +
 	"\x12keep_other_formats\x185 \x01(\bR\x10keepOtherFormats\x12\x15\n" +
 	"\x06in_use\x186 \x01(\bR\x05inUse\x12%\n" +
 	"\x0eunless_removed\x187 \x01(\bR\runlessRemoved\x124\n" +
-	"\x13unless_erased_after\x18\xf0\x01 \x01(\x06H\x02R\x11unlessErasedAfter\x88\x01\x01\x12\x1a\n" +
+	"\x13unless_erased_after\x18\xf0\x01 \x01(\x06H\x02R\x11unlessErasedAfter\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"later_than\x18\xf1\x01 \x03(\x06R\tlaterThan\x12\x1a\n" +
 	"\bhandover\x18F \x01(\bR\bhandover\x12\x17\n" +
 	"\x06reopen\x18\xd5\x01 \x01(\bR\x06reopen\x12#\n" +
 	"\rframe_version\x18G \x01(\rR\fframeVersion\x12%\n" +

@@ -11,3 +11,9 @@
 By reading, the log's own advice for joins that were saved under an earlier API key leads there too. The true session should become current again once it is heard on a later day, and until then its repeats of confirmed uplinks are not passed on.
 
 **Script.** `experiments/finds/testdata/clients5/saved-joins-displace-a-session`.
+
+**Fix.** A run remembers the sessions that it has taken from the file, and each later answer about the same device names them in `later_than`. The registry makes a live session current again if the current one is among those, by the steps that it already had for a stale list.
+The devices are asked about at once, since the imported session may be later than any that was saved. The dead session is still current for that moment, and a node of release 0.6 ignores the field.
+If `sync` is stopped again after it has deleted the file and before the server has answered, the order is forgotten.
+
+**Tests.** `TestASessionTakesItsPlaceBackOnlyFromAnEarlierOne` and `TestEachAnswerNamesTheSavedSessionsBeforeIt`.

@@ -130,7 +130,7 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 		former, err = g.judgeFormers(ctx, &listed)
 	}
 	if err == nil {
-		err = g.reinstate(ctx, &listed)
+		err = g.reinstate(ctx, meters, &listed)
 	}
 	if err == nil {
 		err = g.offerAgain(ctx, &listed)

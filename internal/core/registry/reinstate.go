@@ -4,30 +4,42 @@ import (
 	"context"
 	"slices"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 // A home shard takes any session that it does not know for the meter's newest. That is wrong if a
-// stale export names one whose join was missed. Only the meter's readings can show it.
+// stale export names one whose join was missed. Only the meter's readings can show it, or a caller that knows the sessions' order.
 
-// reinstate makes a replaced session current again, if the caller names no other for
-// its meter, it is still heard, and the current one was last heard on an earlier day, or never.
-func (g Registry) reinstate(ctx context.Context, listed *enrolment) error {
+// reinstate makes a replaced session current again, if the caller names no other for its meter. Either the caller knows it to
+// be later than the current one, or it is still heard, and the current one was last heard on an earlier day, or never.
+func (g Registry) reinstate(ctx context.Context, meters []*api.Meter, listed *enrolment) error {
 	rows, err := g.described(ctx, listed.overtaken)
 	if err != nil {
 		return err
 	}
-	heard := slices.DeleteFunc(slices.Clone(listed.overtaken), func(ref *control.SessionRef) bool { return ref.Pending || !rows[nameOf(ref)].GetStillHeard() })
-	if len(heard) == 0 {
+	laterThan := map[name][]uint64{}
+	for _, m := range meters {
+		if len(m.LaterThan) > 0 {
+			laterThan[nameOf(record.RefOf(m))] = m.LaterThan
+		}
+	}
+	claimants := slices.DeleteFunc(slices.Clone(listed.overtaken), func(ref *control.SessionRef) bool {
+		row := rows[nameOf(ref)]
+		return ref.Pending || !row.GetStillHeard() && (!isLive(row) || laterThan[nameOf(ref)] == nil)
+	})
+	if len(claimants) == 0 {
 		return nil
 	}
-	known, err := g.confirmedSessions(ctx, euisOf(heard))
+	known, err := g.confirmedSessions(ctx, euisOf(claimants))
 	if err != nil {
 		return err
 	}
 	chosen := map[uint64]name{}
-	for _, ref := range heard {
-		if rows[nameOf(ref)].LastDay > known.current(ref.DevEui).GetLastDay() {
+	for _, ref := range claimants {
+		row, current := rows[nameOf(ref)], known.current(ref.DevEui)
+		if row.StillHeard && row.LastDay > current.GetLastDay() || current != nil && slices.Contains(laterThan[nameOf(ref)], current.Session) {
 			chosen[ref.DevEui] = nameOf(ref)
 		}
 	}
@@ -37,7 +49,7 @@ func (g Registry) reinstate(ctx context.Context, listed *enrolment) error {
 			delete(chosen, ref.DevEui)
 		}
 	}
-	return g.enrolAfresh(ctx, listed, slices.DeleteFunc(heard, func(ref *control.SessionRef) bool { return !isChosen(ref) }), nil)
+	return g.enrolAfresh(ctx, listed, slices.DeleteFunc(claimants, func(ref *control.SessionRef) bool { return !isChosen(ref) }), nil)
 }
 
 // offerAgain makes a replaced session pending again, if the caller has it so beside the meter's current one, and no other is pending.

@@ -20,6 +20,7 @@ type answer struct {
 	err      error        // for the log
 	disabled bool
 	unused   []*api.Meter // a disabled device's sessions
+	saved    bool         // by an earlier run
 }
 
 // call repeats a call to the server while it is limited, or its errors may pass.

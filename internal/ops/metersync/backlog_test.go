@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/ops/meterlist"
 	"fernmoor.example/reweave/internal/ops/metersync"
 )
@@ -143,6 +144,34 @@ func TestARestartKeepsTheSessionsThatARoundHasFound(t *testing.T) {
 		}, func() {})
 		if !slices.Equal(joinsOf(2), []int{1, 2, 3}) {
 			t.Errorf("it got the sessions %v", joinsOf(2))
+		}
+	})
+}
+
+func TestEachAnswerNamesTheSavedSessionsBeforeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := altered{direct: newDirect(40)}
+		var ids []uint64
+		keep := a.each
+		a.restartInOutage(t, func() {
+			for join := 2; join <= 3; join++ {
+				a.join(2, join)
+				pass(time.Minute)
+			}
+		}, func() {
+			a.change(2, func(m *meter) { m.current = 4 })
+			a.each = func(m *api.Meter) {
+				keep(m)
+				if id := record.SessionID(m); m.DevEui == (meter{number: 2}).eui() && !slices.Contains(ids, id) {
+					if !slices.Equal(m.LaterThan, ids) {
+						t.Errorf("the session after %x is said to follow %x", ids, m.LaterThan)
+					}
+					ids = append(ids, id)
+				}
+			}
+		})
+		if len(ids) != 3 {
+			t.Errorf("%d sessions were put", len(ids))
 		}
 	})
 }

@@ -16,6 +16,7 @@ import (
 
 // storeAnswers works off the backlog until ctx ends, or the cluster refuses it.
 func (s *Syncer) storeAnswers(ctx context.Context) error {
+	late := lateSessions{}
 	for {
 		answers, err := s.backlog.next(ctx)
 		if err != nil {
@@ -23,7 +24,7 @@ func (s *Syncer) storeAnswers(ctx context.Context) error {
 		}
 		joins := 0
 		for _, a := range answers {
-			if isJoin(a) {
+			if late.order(a); isJoin(a) {
 				joins++
 			}
 		}

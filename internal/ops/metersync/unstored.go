@@ -151,7 +151,7 @@ func (u *unstored) load(announced, ofRound *errand, log *slog.Logger) (answers [
 			if join.OfRound {
 				e = ofRound
 			}
-			answers = append(answers, answer{errand: e, device: Device{Application: join.Application, ID: join.Device}, eui: sessions[0].DevEui, sessions: sessions})
+			answers = append(answers, answer{errand: e, device: Device{Application: join.Application, ID: join.Device}, eui: sessions[0].DevEui, sessions: sessions, saved: true})
 		}
 	}
 	answers = answers[max(0, len(answers)-mostUnstored):] // the others had been stored
@@ -195,5 +195,14 @@ func (s *Syncer) resumeJoins(ctx context.Context) (*unstored, error) {
 		}
 	}
 	s.backlog.resume(answers)
+	asked := map[deviceName]bool{}
+	for _, a := range answers {
+		// A later session that they displace must not wait for the round, since another restart would forget their order.
+		// The round goes on from its own devices anyway, and only it can tell namesakes.
+		if name := nameOf(a.device); s.following && a.errand == s.joins && !asked[name] {
+			asked[name] = true
+			s.noteEvent(a.device)
+		}
+	}
 	return u, nil
 }
