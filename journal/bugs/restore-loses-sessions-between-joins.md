@@ -11,3 +11,9 @@ The table lacked 30 of 60 readings: 10 that the lost cluster had acknowledged wh
 `sync` could keep its answers for as long as the stations remember their reports, and put them again when the cluster's history changes.
 
 **Script.** `experiments/finds/testdata/clients5/restore-loses-sessions-between-joins`.
+
+**Tried, and not kept.** `experiments/restores/keep-stored-joins.patch` leaves stored answers in the `.joins` file, so that each start puts the last 48 hours of them again. With it the script lacked 0 of 60 readings, in one run.
+But it undoes removals. A meter joined for the first time after the backup, and was then deleted at its server and removed. After the restore, the patched `sync` registered it again as current, and no round would remove it. Without the patch it stayed out.
+The patch also never shortens the file, and keeps erased meters' keys in it.
+
+A fix needs four more things. It must put the old answers only in a cluster that has been restored, and only for devices that the server still has. It must save only those of a round's answers that changed something, which `PutMetersResponse` does not say for each meter. And it must trim the file.
