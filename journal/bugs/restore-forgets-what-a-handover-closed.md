@@ -10,6 +10,6 @@
 
 **The fix.** From level 6, a handover closes the lower counters of such a row, except to kept frames. It stops at the first reading that a store has. An operator may well give a newer list than the one that was lost, and to close all below that would lose the acknowledged readings that the stations are about to send again.
 
-**Limit.** A reading that some consumer lacks is looked for only within 128 counters of the list's, or of another such reading. A list that is further ahead closes all that it names, as it does for a meter that no store knows.
+At first it missed the readings that some consumer lacks, if the list was far ahead of them: see [repeated-wrong-handover-stays](repeated-wrong-handover-stays.md).
 
-**Tests.** Five of the six cases of `TestAHandoverIsRepeatedAfterARestore` in `internal/core/shard` fail without the fix. The script of this name showed it first.
+**Tests.** Five cases of `TestAHandoverIsRepeatedAfterARestore` in `internal/core/shard` fail without the fix. The script of this name showed it first.

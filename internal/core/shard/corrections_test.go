@@ -290,17 +290,21 @@ func TestARestoreKeepsTheCorrectionOfAHandover(t *testing.T) {
 func TestAHandoverIsRepeatedAfterARestore(t *testing.T) {
 	const at = 1000
 	for name, c := range map[string]struct {
+		wrong     uint32 // the counter of a handover that comes first
 		put       meter
 		consumers []string
 		kept      bool
 		want      []uint32
 	}{
-		"as it was":                     {put: newMeter(1, frame.Lean, at), want: []uint32{at + 2, at + 3}},
-		"from a later list":             {put: newMeter(1, frame.Lean, at+4), want: []uint32{at + 2, at + 3}},
-		"for a consumer that lacks":     {put: newMeter(1, frame.Lean, at), consumers: []string{"broker"}, want: []uint32{at, at + 1, at + 2, at + 3}},
-		"for it, from a later list":     {put: newMeter(1, frame.Lean, at+4), consumers: []string{"broker"}, want: []uint32{at, at + 1, at + 2, at + 3}},
-		"but for a frame that was kept": {put: newMeter(1, frame.Lean, at), kept: true, want: []uint32{at - 2, at + 2, at + 3}},
-		"not by an ordinary list":       {put: listedAt(at), want: []uint32{at - 1, at + 2, at + 3}},
+		"as it was":                          {put: newMeter(1, frame.Lean, at), want: []uint32{at + 2, at + 3}},
+		"from a later list":                  {put: newMeter(1, frame.Lean, at+4), want: []uint32{at + 2, at + 3}},
+		"for a consumer that lacks":          {put: newMeter(1, frame.Lean, at), consumers: []string{"broker"}, want: []uint32{at, at + 1, at + 2, at + 3}},
+		"for it, from a later list":          {put: newMeter(1, frame.Lean, at+4), consumers: []string{"broker"}, want: []uint32{at, at + 1, at + 2, at + 3}},
+		"for it, from a far later one":       {put: newMeter(1, frame.Lean, at+200), consumers: []string{"broker"}, want: []uint32{at, at + 1, at + 2, at + 3}},
+		"with its correction":                {wrong: 51_000, put: reopenedAt(at), want: []uint32{at + 2, at + 3}},
+		"with it, for a consumer that lacks": {wrong: 51_000, put: reopenedAt(at), consumers: []string{"broker"}, want: []uint32{at, at + 1, at + 2, at + 3}},
+		"but for a frame that was kept":      {put: newMeter(1, frame.Lean, at), kept: true, want: []uint32{at - 2, at + 2, at + 3}},
+		"not by an ordinary list":            {put: listedAt(at), want: []uint32{at - 1, at + 2, at + 3}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, m := newRig(t), c.put
@@ -314,7 +318,9 @@ func TestAHandoverIsRepeatedAfterARestore(t *testing.T) {
 				w.Add(deliveryOf(m, at+1), store)
 			}
 			w.Finish()
-			r.lead()
+			if r.lead(); c.wrong > 0 {
+				r.put(newMeter(1, frame.Lean, c.wrong))
+			}
 			r.put(m)
 			r.run(10 * time.Second)
 			r.elect()

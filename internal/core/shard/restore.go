@@ -128,7 +128,9 @@ func (d Delivery) by(stores record.Stores) repeats.Witnessed {
 func (s Restoring) meet(d Delivery) (rekeyed bool) {
 	reading := d.by(0)
 	if _, known := s.sessions.RowOf(reading.Origin); !known {
-		sessionRows{&s.parts}.add(reading.Origin, 0, true)
+		if r := (sessionRows{&s.parts}).add(reading.Origin, 0, true); s.level.Has(levels.Corrections) {
+			s.counters.Raise(r, d.FCnt, s.clock) // a repeated handover stops there, even if that counter stays open
+		}
 	}
 	for r := range s.rowsOf(reading) {
 		corrections{&s.lifecycle}.repeatReopening(r, d.FCnt)

@@ -82,13 +82,14 @@ func IsClosedFarAbove(v *View, r table.Row, next uint32) bool {
 }
 
 // HandOverBelow closes the counters below next in a row whose only closed ones are readings that a restore has found. listed says which
-// others it has found. It stops at the first of either kind, since the lost cluster had that open. They stay open to kept frames until keptUntil, if that is not 0.
+// others it has found, one of which is the row's next counter if none is closed. It stops at the first of either kind, since the lost cluster
+// had that open. They stay open to kept frames until keptUntil, if that is not 0.
 func HandOverBelow(s *Sets, r table.Row, next uint32, listed func(fcnt uint32) bool, keptBefore uint64, keptUntil, clock time.Duration) {
 	open := s.copyOf(r).open()
 	if len(open) == 0 || open[0].from > 0 {
 		return
 	}
-	next = min(next, open[0].to)
+	next = min(next, open[0].to, s.at(r).Next())
 	for fcnt := next; fcnt > 0 && !isFarBelow(fcnt-1, next); fcnt-- {
 		if listed(fcnt - 1) {
 			next = fcnt - 1
