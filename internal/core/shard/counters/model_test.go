@@ -72,6 +72,26 @@ type model struct {
 	delivered map[uint32]bool
 	// Unused counters are closed below closedBelow, open to kept frames from there to openFrom, and open above.
 	closedBelow, openFrom uint32
+	// onlyHandedOver holds until anything but a handover or a kept frame closes a counter.
+	onlyHandedOver bool
+}
+
+// span returns the lowest delivered counter and the one after the highest.
+func (m *model) span() (from, to uint32) {
+	from = math.MaxUint32
+	for fcnt, delivered := range m.delivered {
+		if delivered {
+			from, to = min(from, fcnt), max(to, fcnt+1)
+		}
+	}
+	return from, to
+}
+
+// closeBelow leaves those counters open to kept frames, if any wait.
+func (m *model) closeBelow(next uint32, kept bool) {
+	if m.closedBelow, m.openFrom = next, next; kept {
+		m.closedBelow = 0
+	}
 }
 
 func (m *model) state(fcnt uint32) State {
@@ -87,7 +107,7 @@ func (m *model) state(fcnt uint32) State {
 }
 
 // With room for all gaps, a counter may be taken just if the model says so, whichever row the address and
-// key have by now. With less room it may be closed sooner, but nothing ever opens, and no reading is made up.
+// key have by now. With less room it may be closed sooner, but only a corrected handover opens one, and no reading is made up.
 func TestASetIsAMapOfItsCounters(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var limits Limits
@@ -95,11 +115,15 @@ func TestASetIsAMapOfItsCounters(t *testing.T) {
 			limits = Limits{UsualGaps: 2, MostGaps: 4, GapsOfOneSession: 3, Digests: 4, LatestDigests: 2}
 		}
 		floor := rapid.SampledFrom([]uint32{0, 77, 1000, 1 << 31, math.MaxUint32 - 3000}).Draw(t, "floor")
-		w, m := newWorld(limits), model{map[uint32]bool{}, floor, floor}
+		w, m := newWorld(limits), model{delivered: map[uint32]bool{}, closedBelow: floor, openFrom: floor}
 		w.fourthLevel = rapid.IntRange(0, 3).Draw(t, "unless it is upgraded later") > 0
 		neighbour := w.add(0)
 		rows := []table.Row{w.add(floor)}
 		r, near, seen := rows[0], []uint32{floor}, map[uint32]State{}
+		if w.fourthLevel {
+			NoteHandover(w.Sets, r)
+			m.onlyHandedOver = floor > record.WindowBits
+		}
 		if rapid.Bool().Draw(t, "frames were kept") {
 			w.OpenToKept(r, 10, time.Hour)
 			m.closedBelow = 0
@@ -119,14 +143,69 @@ func TestASetIsAMapOfItsCounters(t *testing.T) {
 					t.Fatalf("counter %d, in state %d, gave %+v", f.FCnt, state, receipt)
 				}
 				m.delivered[f.FCnt] = m.delivered[f.FCnt] || receipt.First()
+				m.onlyHandedOver = m.onlyHandedOver && state != Open
 				if receipt.IsFor(7) && !m.delivered[f.FCnt] || receipt.IsFor(8) {
 					t.Fatalf("counter %d has a receipt and no reading", f.FCnt)
 				}
 				f.FCnt = min(f.FCnt, math.MaxUint32-1) + 1
 			}
 		}
+		// reopened follows an attempt to open the counters from next on, which must lie over margin below the open ones.
+		reopened := func(t *rapid.T, did bool, next, margin uint32) {
+			_, aboveReadings := m.span()
+			next = max(next, aboveReadings)
+			if want := m.onlyHandedOver && m.openFrom-min(m.openFrom, next) > margin; did != want && (!m.onlyHandedOver || want || w.Forgotten() == 0) {
+				t.Fatalf("opening from %d gave %v, and the counters are closed below %d", next, did, m.openFrom)
+			}
+			if did {
+				m.closeBelow(next, m.closedBelow < m.openFrom)
+				m.onlyHandedOver = next > record.WindowBits
+				clear(seen)
+			}
+		}
 		t.Repeat(map[string]func(*rapid.T){
 			"take": take, "take more": take,
+			"reopen": func(t *rapid.T) {
+				next := aCounter(t)
+				did := HandOverAgain(w.Sets, r, next, w.clock)
+				reopened(t, did, next, record.WindowBits)
+				if _, aboveReadings := m.span(); IsClosedFarAbove(&w.View, r, next) {
+					if did && aboveReadings <= next || next >= m.openFrom && w.Forgotten() == 0 && !m.delivered[next+record.WindowBits] {
+						t.Fatalf("the counters from %d on are said to stay closed, and are open from %d", next, m.openFrom)
+					}
+				} else if isFarBelow(next, m.openFrom) && !m.delivered[next+record.WindowBits] {
+					t.Fatalf("the counters from %d to %d stay closed, and that is not said", next, m.openFrom)
+				}
+			},
+			"a store's reading": func(t *rapid.T) {
+				fcnt := aCounter(t)
+				forgotten := w.State(r, fcnt) == Forgotten
+				if rapid.Bool().Draw(t, "during the restore") {
+					if did := ReopenTo(w.Sets, r, fcnt, w.clock); did || forgotten {
+						reopened(t, did, fcnt, 0)
+					}
+				}
+				if state := w.State(r, fcnt); rapid.Bool().Draw(t, "every consumer has it") {
+					w.Close(r, fcnt, w.clock)
+					m.delivered[fcnt] = m.delivered[fcnt] || state <= OpenToKept
+					m.onlyHandedOver = m.onlyHandedOver && m.closedBelow <= fcnt && fcnt < m.openFrom
+				}
+			},
+			"repeated handover": func(t *rapid.T) {
+				if !w.fourthLevel {
+					return
+				}
+				next, listed, kept := aCounter(t), aCounter(t), rapid.SampledFrom([]time.Duration{0, time.Hour}).Draw(t, "kept until")
+				closes, at := w.State(r, 0) == Open, w.at(r).Next()
+				HandOverBelow(w.Sets, r, next, func(fcnt uint32) bool { return fcnt == listed }, 10, kept, w.clock)
+				firstReading, _ := m.span()
+				if next = min(next, firstReading, at); listed < next && !isFarBelow(listed, next) {
+					next = listed
+				}
+				if closes {
+					m.closeBelow(next, kept > 0)
+				}
+			},
 			"import": func(t *rapid.T) { w.Raise(r, aCounter(t), w.clock) },
 			"correction": func(t *rapid.T) {
 				if w.fourthLevel {
@@ -144,17 +223,20 @@ func TestASetIsAMapOfItsCounters(t *testing.T) {
 				for _, other := range rows {
 					if other != r {
 						w.Join(r, other, 10, w.clock)
+						m.onlyHandedOver = false
 					}
 				}
 			},
 			"tombstone": func(t *rapid.T) {
 				next := max(m.openFrom, aCounter(t))
 				w.CloseBelow(r, next, false, w.clock)
-				m.closedBelow, m.openFrom = next, next
+				m.closeBelow(next, false)
+				m.onlyHandedOver = false
 			},
 			"frames expire": func(*rapid.T) {
 				w.CloseToKeptAt(time.Hour)
-				m.closedBelow = m.openFrom
+				_, aboveReadings := m.span()
+				m.closedBelow, m.onlyHandedOver = m.openFrom, m.onlyHandedOver && aboveReadings == 0
 			},
 			"a day": func(*rapid.T) { w.clock += 24 * time.Hour },
 			"": func(t *rapid.T) {
