@@ -188,3 +188,16 @@ func TestOnlyAHandoverThatAsksToOpensWhatTheFirstHasClosed(t *testing.T) {
 		t.Errorf("it has %v", sessionsOf(t, g, 1))
 	}
 }
+
+// The keys were handed over at 1,000 under a mistyped EUI, and are a known meter's.
+func TestAKnownMetersNewSessionIsSaidToStayClosedByItsOwnCounter(t *testing.T) {
+	for next, want := range map[uint32]int{1000: 0, 500: 1} {
+		_, g := newCluster(3)
+		mustPut(t, g, with(joined(1, 1), &api.Meter{NextFcnt: 1000, Handover: true}), joined(2, 1))
+		mustRemove(t, g, false, 1)
+		done := mustPut(t, g, with(joined(1, 1), &api.Meter{DevEui: 2, NextFcnt: next, Handover: true, Reopen: true}))
+		if len(done.StillClosedDevEuis) != want {
+			t.Errorf("reopening at %d gives %v", next, done)
+		}
+	}
+}

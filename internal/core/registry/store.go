@@ -285,7 +285,7 @@ func mends(m *api.Meter, row *api.SessionInfo) bool {
 // that the network server has seen, whose frames may still be on their way from a station.
 func (c completed) fromZero() completed {
 	c.Meter = proto.CloneOf(c.Meter)
-	c.NextFcnt = 0
+	c.NextFcnt, c.Reopen = 0, false // or all below its counter would be said to stay closed
 	return c
 }
 
