@@ -15,7 +15,10 @@ func TestTheTimesOfABacklog(t *testing.T) {
 		earlier  string
 		newAgent bool
 		newNodes int
-	}{{"ca0658d6", false, 3}, {"ca0658d6", true, 0}, {"db888d70", true, 1}, {"db888d70", true, 2}, {"ca0658d6", true, 3}} {
+	}{
+		{"ca0658d6", false, 3}, {"ca0658d6", true, 0}, {"ca0658d6", true, 3},
+		{"db888d70", false, 3}, {"db888d70", true, 0}, {"db888d70", true, 1}, {"db888d70", true, 2},
+	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			s, f := newSite(t, c.earlier), profiles
 			s.register(s.earlier, f)
@@ -57,8 +60,8 @@ func TestTheTimesOfABacklog(t *testing.T) {
 				early, late = max(early, began[r.FCnt].Sub(r.Time)), max(late, r.Time.Sub(ended[r.FCnt]))
 			}
 			t.Logf("readings are dated up to %v early and %v late", early, late)
-			if c.newAgent && c.newNodes == len(s.nodes) && max(early, late) > time.Second {
-				t.Error("this release's agent and nodes should give each its own time")
+			if (c.earlier == "db888d70" || c.newAgent && c.newNodes == len(s.nodes)) && max(early, late) > time.Second {
+				t.Error("agents and nodes from 0.6 on should give each its own time")
 			}
 		})
 	}
