@@ -119,3 +119,12 @@ A planted leader that never goes idle fails the test at its first case.
 ## The property tests, in a loop
 
 `TestAnErasureTakesAllThatWasHeardBeforeItAndNothingElse` failed 1 of 240 runs. That is [the product's fault](bugs/repeat-forgets-an-erased-heir.md), and is still open, so the test excuses that one case.
+It then passed about 500 runs, and `TestEveryKeptFrameIsDeliveredOnce` passed 68. All of this shared 4 cores, so the slow tests had too few runs to rule out a failure in 100.
+
+| tests | runs of each | other failures |
+|---|---|---|
+| The 73 quickest of the 103 that use `rapid` | 300 or more | 0 |
+| The other 30 | 3 to 290 | 0 |
+| Those of the shard and the registry again, on 33ac6c25 | 2 to 157 | 0 |
+| Those with a real clock that are new or changed since ec14d8fc, and need no cluster, on saturated cores | 11 or more, and 3 or more under the race detector | 0 |
+| Those of `test/commands`, and the forwarders' integration tests, likewise | At least 11 and 2 | 0 |
