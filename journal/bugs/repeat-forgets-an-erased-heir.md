@@ -15,4 +15,4 @@ The repeat withholds the heir's reports that name no meter. If the heir is regis
 
 **Why it is open.** By reading, what is left does not say which meter a mark was for. A later erasure at that address may be a neighbour's with other keys, and to stop there would serve the first meter's reports. A fix would store the handover with the erasure, which changes a shard's head. None was tried.
 
-**The property test** now excuses the frames at a meter's address if that meter's erasure is repeated while no row is there. The frames of the shard that gets damaged addresses are not excused, and neither is an erased frame that is served.
+**The property test** now excuses the frames at a meter's address if that meter's erasure is repeated while no row is there. An intact frame must still give its reading, and may lose only its verdict. The frames of the shard that gets damaged addresses are not excused, and neither is an erased frame that is served.

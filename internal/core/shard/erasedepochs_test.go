@@ -124,6 +124,8 @@ type sentFrame struct {
 	// erased says that its meter has been, and known that its shard then had both the report and the meter's address.
 	erased, known bool
 	mayExpire     bool
+	// underRepeat says that a blind repeat may take its report. That costs a reading only if the report is damaged.
+	underRepeat, damaged bool
 	// heirs have had its keys since. Each may be given its reading, and so may take that along when it is erased.
 	heirs []uint64
 	// eithers says that it was heard before a handover and came after it, so that it may count as either meter's.
@@ -149,7 +151,7 @@ func (w *twoShards) hear(m meter) *sentFrame {
 
 func (w *twoShards) arrive(f *sentFrame, in *rig, isDamaged bool) {
 	report := in.heard(f.meter, f.fcnt, 0)
-	if report.Id, f.in = uint64(slices.Index(w.sent, f)), in; isDamaged {
+	if report.Id, f.in, f.damaged = uint64(slices.Index(w.sent, f)), in, isDamaged; isDamaged {
 		report = damaged(report)
 	}
 	stored := record.AppendReport(nil, report, 1, f.heardAt.Milliseconds())
@@ -207,8 +209,8 @@ func (w *twoShards) erase(m meter) {
 			f.eithers = f.eithers || !f.erased && listed == nil && len(f.heirs) > 0 // its removal has forgotten its keys, so nothing ties it to the meter
 			f.erased, f.known = true, f.known || listed != nil && f.in == w.home
 		}
-		f.mayExpire = f.mayExpire || f.meter.DevEui == m.DevEui || slices.Contains(f.heirs, m.DevEui) ||
-			blind && f.in != w.away && f.meter.DevAddr == m.DevAddr
+		f.mayExpire = f.mayExpire || f.meter.DevEui == m.DevEui || slices.Contains(f.heirs, m.DevEui)
+		f.underRepeat = f.underRepeat || blind && f.in != w.away && f.meter.DevAddr == m.DevAddr
 	}
 }
 
@@ -318,7 +320,9 @@ func TestAnErasureTakesAllThatWasHeardBeforeItAndNothingElse(t *testing.T) {
 			if f.erased && f.eithers {
 				continue
 			}
-			if reading, verdict := w.serves(f); f.erased && (reading || verdict && f.known) || !f.erased && !f.mayExpire && (!reading || !verdict) {
+			reading, verdict := w.serves(f)
+			missing := !reading && (!f.underRepeat || !f.damaged) || !verdict && !f.underRepeat
+			if f.erased && (reading || verdict && f.known) || !f.erased && !f.mayExpire && missing {
 				t.Fatalf("frame %d was heard before an erasure: %v. Its reading is served: %v, and its verdict: %v", f.fcnt, f.erased, reading, verdict)
 			}
 		}
