@@ -53,35 +53,46 @@ func TestASuspendedSessionsFramesOutlastFourDays(t *testing.T) {
 }
 
 func TestASuspendedSessionsFramesWaitWhileItIsCold(t *testing.T) {
-	scenario(t, 25, threeNodes, func(c *cluster) {
-		const frames = 3
-		m := &meter{eui: 1 << 33, session: c.newSession()}
-		m.session.Profile = frame.Lean
-		c.do("a suspension", func() {
-			c.register(m)
-			mixed := m.listing()
-			mixed.AppSKey, mixed.KeysChangeTogether = c.randomBytes(16), true
-			c.putMeters(&api.PutMetersRequest{Meters: []*api.Meter{mixed}})
-		})
-		for fcnt := range uint32(frames) {
-			tx := c.encode(m.eui, &m.session, fcnt, c.randomReading(), true)
-			pick(c, c.stations...).hear(newReport(tx.frame), tx)
-		}
-		c.wait(6 * time.Second)
-		c.do("a rejoin", func() { c.register(&meter{eui: m.eui, session: c.newSession()}) })
-		for range 3 {
-			c.goCold()
-			for _, each := range c.active() {
-				c.takeDown(each)
-				each.start()
-			}
-			c.settle()
-			c.wait(6 * time.Second)
-		}
-		if c.readingsOf(m.eui) > 0 {
-			c.fail("a frame was delivered with no answer")
-		}
-		c.do("the right key", func() { c.register(m) })
-		c.await("the readings", patience, func() bool { return c.readingsOf(m.eui) == frames })
+	scenario(t, 25, threeNodes, func(c *cluster) { c.answerAfterColdSpells(3) })
+}
+
+func TestALeadersSlowClockDoesNotMoveTheEndOfAGrace(t *testing.T) {
+	scenario(t, 100, func(s *shape) { quietUndamagedFleet(s); threeNodes(s); s.clocksAgree = true }, func(c *cluster) {
+		c.leader().stepClock(-2 * graceFor)
+		c.wait(2 * time.Second)
+		c.answerAfterColdSpells(1)
 	})
+}
+
+// answerAfterColdSpells has some frames wait for their session's AppSKey, while that is replaced and goes cold.
+func (c *cluster) answerAfterColdSpells(spells int) {
+	const frames = 3
+	m := &meter{eui: 1 << 33, session: c.newSession()}
+	m.session.Profile = frame.Lean
+	c.do("a suspension", func() {
+		c.register(m)
+		mixed := m.listing()
+		mixed.AppSKey, mixed.KeysChangeTogether = c.randomBytes(16), true
+		c.putMeters(&api.PutMetersRequest{Meters: []*api.Meter{mixed}})
+	})
+	for fcnt := range uint32(frames) {
+		tx := c.encode(m.eui, &m.session, fcnt, c.randomReading(), true)
+		pick(c, c.stations...).hear(newReport(tx.frame), tx)
+	}
+	c.wait(6 * time.Second)
+	c.do("a rejoin", func() { c.register(&meter{eui: m.eui, session: c.newSession()}) })
+	for range spells {
+		c.goCold()
+		for _, each := range c.active() {
+			c.takeDown(each)
+			each.start()
+		}
+		c.settle()
+		c.wait(6 * time.Second)
+	}
+	if c.readingsOf(m.eui) > 0 {
+		c.fail("a frame was delivered with no answer")
+	}
+	c.do("the right key", func() { c.register(m) })
+	c.await("the readings", patience, func() bool { return c.readingsOf(m.eui) == frames })
 }

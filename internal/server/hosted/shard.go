@@ -169,7 +169,7 @@ func (s *Shard) Lead() {
 		Budget: s.budget, MaxHeld: env.maxHeld(), RecentBytes: int(float64(cmp.Or(env.RecentBytes, recentBytes)) * part),
 		SparseBelow: uint64(sparseMeters * part), Noise: env.Pool.NoiseTest(), Earshot: env.Pool.Earshot(),
 		Models: env.Historian.Models, Pace: env.Pool.Pace, Sweeping: env.Sweeping, UnixMs: func() int64 { return env.Process.Wall().UnixMilli() },
-		LatestEpoch: env.epoch.latest, Hampered: func() bool { return env.Router.Hampered() || env.Pool.MissedStrays() },
+		AgreedMs: env.Router.AgreedUnixMs, LatestEpoch: env.epoch.latest, Hampered: func() bool { return env.Router.Hampered() || env.Pool.MissedStrays() },
 		KeepSettings: leader.KeepSettings{
 			KeptRoom: env.keptRoom(), RetryRate: max(retryRate*part, leastRetryRate),
 			LostHistories: func() int { return len(env.Layout.Get().Histories) },

@@ -128,6 +128,9 @@ func (r *Router) LatestUnixMs() int64 {
 	return latest.UnixMilli()
 }
 
+// AgreedUnixMs returns the time of day by which this node dates reports.
+func (r *Router) AgreedUnixMs() int64 { return r.mesh.AgreedTime().UnixMilli() }
+
 // EncodeResult puts a failure in place of a result that the mesh cannot carry.
 func EncodeResult(result *control.Result) []byte {
 	if result.SizeVT() > mesh.MaxBody-replyHeader {

@@ -52,3 +52,10 @@ func (f forRetries) ClockBeganMs(now time.Duration) int64 {
 	}
 	return f.t.UnixMs() - f.Clock(now).Milliseconds()
 }
+
+func (f forRetries) AgreedBeganMs(now time.Duration) int64 {
+	if f.t.AgreedMs == nil {
+		return f.ClockBeganMs(now)
+	}
+	return f.t.AgreedMs() - f.Clock(now).Milliseconds()
+}

@@ -101,7 +101,9 @@ type Settings struct {
 	// LatestEpoch, if it is set, returns the latest that the node has seen any shard in.
 	LatestEpoch func() record.Epoch
 	// UnixMs returns the time of day. Without it, the shard's clock is taken for that.
-	UnixMs   func() int64
+	UnixMs func() int64
+	// AgreedMs, if it is set, returns the time of day by which the nodes date reports.
+	AgreedMs func() int64
 	Sweeping Sweeping
 	KeepSettings
 }

@@ -51,6 +51,8 @@ type Leader interface {
 	Clock(now time.Duration) time.Duration
 	// ClockBeganMs returns the time of day at which that clock would have begun, had it never stood still.
 	ClockBeganMs(now time.Duration) int64
+	// AgreedBeganMs is that by the time of day which dates the reports, so that one wrong clock cannot move a lapse.
+	AgreedBeganMs(now time.Duration) int64
 	// Execute adds an encoded command to the log.
 	Execute(command []byte)
 	// Troubled has the status name the meter of a frame that gives no reading.
