@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -86,6 +87,66 @@ func TestAnErasedMetersFramesLeaveThoughItsNeighbourWaits(t *testing.T) {
 	knownbug.Expect(t, "neighbours-wait-keeps-erased-frames", func() error {
 		if r.state.Kept().Waiting > 0 {
 			return errors.New("its frame is still kept ten days after the erasure")
+		}
+		return nil
+	})
+}
+
+func TestAnHeirsFramesWaitThoughTheFormerHolderOfItsKeysIsErased(t *testing.T) {
+	for _, daysBefore := range []int{0, 2} {
+		r := newRig(t)
+		gone, heir := twins()
+		r.putNow(gone)
+		r.removeForGood(gone)
+		r.putNow(heir)
+		r.wait(time.Hour)
+		r.execute(heir.suspension())
+		r.offerHeard(r.now, heir, 10)
+		r.passDays(daysBefore)
+		r.eraseAt(0, gone)
+		r.passDays(10)
+		r.answer(heir)
+		r.wantCounters(heir, 10)
+		r.checkFollower()
+	}
+}
+
+// newHeirsRig has an heir that waits for the operator, with the counter 10 from before the handover and 11 from after it.
+func newHeirsRig(t *testing.T) (r *rig, gone, heir meter) {
+	r = newRig(t)
+	gone, heir = twins()
+	r.putNow(gone)
+	r.execute(gone.suspension())
+	r.offerHeard(r.now, gone, 10)
+	r.wait(time.Hour)
+	r.removeForGood(gone)
+	r.putNow(heir)
+	r.execute(heir.suspension())
+	r.wait(time.Hour)
+	r.offerHeard(r.now, heir, 11)
+	return r, gone, heir
+}
+
+func TestAnHeirsWaitKeepsNoFrameOfTheErasedHolderOfItsKeys(t *testing.T) {
+	for _, daysBefore := range []int{0, 2} {
+		r, gone, heir := newHeirsRig(t)
+		r.passDays(daysBefore)
+		r.eraseAt(0, gone)
+		r.passDays(10)
+		r.answer(heir)
+		r.wantCounters(heir, 11)
+		r.checkFollower()
+	}
+}
+
+func TestARenewalTakesNoFramePastAHandover(t *testing.T) {
+	r, gone, heir := newHeirsRig(t)
+	r.passDays(2)
+	r.eraseAt(0, gone)
+	r.answer(heir)
+	knownbug.Expect(t, "renewal-passes-a-handover", func() error {
+		if got := r.countersOf(heir); slices.Contains(got, 10) {
+			return fmt.Errorf("the heir has the counters %v, of which 10 is the erased meter's", got)
 		}
 		return nil
 	})

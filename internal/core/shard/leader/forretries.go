@@ -40,6 +40,15 @@ func (f forRetries) HasHadErasure(addr frame.DevAddr, since time.Duration) bool 
 	return f.t.shard.AnyMark(addr.NwkAddr(), func(m Mark) bool { return m.Clock >= since })
 }
 
+func (f forRetries) FollowsMarks(addr frame.DevAddr, reports []byte) bool {
+	for r := range record.Reports(reports) {
+		if r.TimeUncertain() || f.t.shard.AnyMark(addr.NwkAddr(), func(m Mark) bool { return r.UnixMs() <= m.UnixMs }) {
+			return false
+		}
+	}
+	return f.HasHadErasure(addr, 0)
+}
+
 func (f forRetries) Execute(command []byte) { f.t.execute(Nobody, command) }
 
 func (f forRetries) Troubled(addr frame.DevAddr, finding *record.Finding, heardMs int64) {

@@ -59,6 +59,8 @@ type Leader interface {
 	Troubled(addr frame.DevAddr, f *record.Finding, heardMs int64)
 	// HasHadErasure reports whether an erased meter may have used an address, until some time on the shard's clock or later.
 	HasHadErasure(_ frame.DevAddr, since time.Duration) bool
+	// FollowsMarks reports whether an address has erasure marks, and some reports were surely heard after the times of all.
+	FollowsMarks(addr frame.DevAddr, reports []byte) bool
 	// Room is the disk for the kept frames, in bytes.
 	Room() uint64
 	Budget() *verify.Budget

@@ -159,9 +159,10 @@ func (k *rounds) renew(a *attempt, firstOwed bool) {
 }
 
 // renewalOf says whose a frame is, if the shard would otherwise let it expire as one that may be an erased meter's.
+// That includes an heir's from before the erasure, though the former holder's mark bears the earlier time of the handover.
 func (k *rounds) renewalOf(f keptFrame) entry.Step {
 	step := entry.Step{Code: entry.RenewFrame, Number: f.offset, Report: f.report, Data: f.sources}
-	if !k.leader.Level().Has(levels.OwnRenewals) || !k.mayBeErased(f) {
+	if !k.leader.Level().Has(levels.OwnRenewals) || !k.mayBeErased(f) && !k.leader.FollowsMarks(f.addr, f.reports()) {
 		return step
 	}
 	all, layout := k.shard.Sessions, k.layoutOf(f.report)
