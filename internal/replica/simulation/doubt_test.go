@@ -87,6 +87,30 @@ func TestNoForkComesBeforeEntriesThatAreNotInDoubt(t *testing.T) {
 			survivor.start()
 			return survivor
 		},
+		"the survivor is the follower of two voters": func(w *world) *node {
+			leader := w.leaderOfPair()
+			survivor := w.node(3 - leader.id)
+			w.until(time.Second, func() bool { s := survivor.status(); return s.Commit < s.LastIndex })
+			leader.crash()
+			return survivor
+		},
+		"the survivor has just been elected by two voters": func(w *world) *node {
+			former := w.leaderOfPair()
+			other := w.node(3 - former.id)
+			w.until(time.Second, func() bool { s := other.status(); return s.Commit < s.LastIndex })
+			former.crash()
+			w.rewrite(func(_, _ id, m *consensus.Message) bool { return m.Kind != consensus.Append }) // so that its term commits nothing
+			former.start()
+			leads := func(n *node) bool { return n.status().Leader == n.id }
+			w.await("an election", time.Minute, func() bool { return leads(former) || leads(other) })
+			w.intercept = nil
+			if leads(other) {
+				former.crash()
+				return other
+			}
+			other.crash()
+			return former
+		},
 		"the survivor is a follower among three": func(w *world) *node {
 			survivor := w.follower()
 			w.until(time.Second, func() bool { s := survivor.status(); return s.Commit < s.LastIndex })
@@ -149,11 +173,13 @@ func TestALeaderOfTwoVotersRepeatsNoReadingAndLosesNone(t *testing.T) {
 			w.wait(2 * time.Second)
 			shown := slices.Clone(w.consumers[0].consumed)
 			m := w.forceAlone(survivor)
-			if m.forkedAt < len(shown) || !slices.Equal(m.feed[:len(shown)], shown) {
+			if m.forkedAt != len(shown) || !slices.Equal(m.feed[:len(shown)], shown) {
 				w.fail("the feed forks at %d, and the consumer was given %d readings", m.forkedAt, len(shown))
 			}
-			if first := stranded[0]; !slices.Contains(m.feed, first) {
-				w.fail("lost: reading %d, which the survivor held", first)
+			for _, r := range stranded {
+				if !slices.Contains(m.feed, r) {
+					w.fail("lost: reading %d, which the survivor held", r)
+				}
 			}
 			w.offering = true
 		})
