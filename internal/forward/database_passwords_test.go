@@ -92,19 +92,37 @@ func TestTheForwarderLogsInWhereverLibpqOrRelease06Does(t *testing.T) {
 	}
 }
 
-func TestAPoolerIsSentARefusedSpellingOnlyOnce(t *testing.T) {
+// startPoolerFor starts a PgBouncer that takes a password from the role fw.
+func startPoolerFor(t *testing.T, password string) (pooled string, pooler *localcluster.Process) {
 	db, dir := startWithPasswords(t)
 	pooled, users := must(localcluster.FreeAddress()), filepath.Join(dir, "users")
 	host, port, _ := strings.Cut(pooled, ":")
-	check(os.WriteFile(users, []byte(`"fw" "m²ﬁ"`+"\n"), 0o644))
-	config := fmt.Sprintf("[databases]\npostgres = host=%s port=%s user=test\n[pgbouncer]\nlisten_addr = %s\nlisten_port = %s\n"+
+	check(os.WriteFile(users, []byte(`"fw" "`+password+`"`+"\n"), 0o644))
+	config := fmt.Sprintf("[databases]\n* = host=%s port=%s user=test\n[pgbouncer]\nlisten_addr = %s\nlisten_port = %s\n"+
 		"unix_socket_dir =\nauth_type = scram-sha-256\nauth_file = %s\n", host, db.port, host, port, users)
 	argv := []string{find(t, "pgbouncer", "/usr/sbin"), file(t, "pgbouncer.ini", config)}
 	if os.Geteuid() == 0 { // it refuses to run as root
 		argv = append(argv, "--user", "postgres")
 	}
-	pooler := start(t, argv...)
+	pooler = start(t, argv...)
 	awaitLogged(t, pooler, "process up")
+	return pooled, pooler
+}
+
+// PgBouncer has one code for all its refusals, so the other spellings are tried after the right one too.
+func TestAnotherSpellingsRefusalDoesNotHideWhyALoginFailed(t *testing.T) {
+	pooled, _ := startPoolerFor(t, "pass")
+	passwords := filepath.Join(t.TempDir(), "pgpass")
+	check(os.WriteFile(passwords, []byte("*:*:*:fw:pass \n"), 0o600))
+	t.Setenv("PGPASSFILE", passwords)
+	err := must(postgres.New("postgres://fw@"+pooled+"/missing?sslmode=disable", "readings")).Reach(t.Context())
+	if !strings.Contains(fmt.Sprint(err), `"missing" does not exist`) {
+		t.Errorf("the reason is given as: %v", err)
+	}
+}
+
+func TestAPoolerIsSentARefusedSpellingOnlyOnce(t *testing.T) {
+	pooled, pooler := startPoolerFor(t, "m²ﬁ")
 	t.Setenv("PGPASSWORD", "m²ﬁ")
 	table := must(postgres.New("postgres://fw@"+pooled+"/postgres?sslmode=disable", "readings"))
 	for range 3 {

@@ -29,23 +29,30 @@ func (t *Table) connect(ctx context.Context, config *pgx.ConnConfig) (_ *pgx.Con
 }
 
 // logIn begins with the spelling that was last accepted, since a server logs each refusal, and may lock the role after some.
-func (t *Table) logIn(ctx context.Context, config *pgx.ConnConfig) (conn *pgx.Conn, err error) {
+// It returns each different failure, since a pooler may have refused the right spelling for another reason.
+func (t *Table) logIn(ctx context.Context, config *pgx.ConnConfig) (*pgx.Conn, error) {
 	spellings := spellingsOf(config)
 	if last := t.accepted.Load(); last != nil {
 		if at := slices.Index(spellings, *last); at > 0 {
 			spellings[0], spellings[at] = spellings[at], spellings[0]
 		}
 	}
+	var failures []error
 	for _, password := range spellings {
 		config.Password = password
-		if conn, err = pgx.ConnectConfig(ctx, config); err == nil {
+		conn, err := pgx.ConnectConfig(ctx, config)
+		if err == nil {
 			t.accepted.Store(&password)
+			return conn, nil
+		}
+		if !slices.ContainsFunc(failures, func(earlier error) bool { return earlier.Error() == err.Error() }) {
+			failures = append(failures, err)
 		}
 		if !refusesPassword(err) {
 			break
 		}
 	}
-	return conn, err
+	return nil, errors.Join(failures...)
 }
 
 // byPassword cuts the list of hosts wherever the password changes. A host with no line gets the first one's.
