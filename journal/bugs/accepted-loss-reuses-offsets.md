@@ -14,6 +14,7 @@ To doubt every such entry made a plain power cut deliver its last readings twice
 
 **A leader of two voters that has not restarted** doubts its last entries too (`ledPairToTheEnd`). It knows its exact commit index, and the other voter commits nothing alone, so that repeats no reading unless an operator has vouched.
 `TestNoForkComesBeforeEntriesThatAreNotInDoubt` forbade any fork there. It now does so for a survivor that has restarted, and `TestALeaderOfTwoVotersRepeatsNoReadingAndLosesNone` forbids a repeat for one that has not.
+`experiments/finds/testdata/passcheck/vouch-replaces-leaders-entries` shows it on real processes: without this rule, consumers missed 74 of 210 readings.
 
 **Cost.** If doubted entries had been committed after all, consumers get their readings twice. That takes a lone survivor that was the leader, or five replicas.
 

@@ -1,6 +1,6 @@
 # After a second restore, a store could get a reading from before the first one twice
 
-**Found** by a model that read the code, and confirmed with a test of the forwarder's filter. It was not run on real processes.
+**Found** by a model that read the code, and confirmed with a test of the forwarder's filter. It takes two days, so it has run on real processes only [with that time cut to a second](../runs/check-of-forks-passes-and-passwords-0.7.md).
 
 **What it takes.** The first restore has not read the store. A station answers it over two days after it began, because the cluster was opened late or the station was away. The cluster is then restored again, from a backup that precedes that answer.
 

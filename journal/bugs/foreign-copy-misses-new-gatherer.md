@@ -9,7 +9,7 @@ In 7 of 9 runs, 1 to 8 frames got no reading. With no kill, all did in 20 of 20.
 
 **Fix.** A calm pool treats those like the others, while its queue of strays is under half full (`core/search/strays.go`). So noise cannot take the others' places. They still make no second pass owed.
 
-**Cost.** A calm pool looks at such a copy up to eight more times, and sends it once more after a change of the ways. This was not timed.
+**Cost.** A calm pool looks at such a copy up to eight more times, and sends it once more after a change of the ways. Under heavy noise, that [cost no CPU that could be measured](../runs/check-of-forks-passes-and-passwords-0.7.md).
 
 **Limit.** Such copies travel only while there is CPU and room to spare, as docs/repair.md says. That holds for their second journey too.
 

@@ -12,6 +12,8 @@
 
 **Cost.** With such a password, the server logs up to three refusals at a process's first login, and a wrong one is tried in each spelling.
 
+**A fault of that fix,** found by a model that checked it. PgBouncer gives one code for all refusals. So when it refused the right spelling because the database was missing, the next was tried, and the only error shown was a failed authentication. The error now has each different failure.
+
 **What remains,** by reading. The blank is still dropped if only a service file names the password file. pgx also still normalizes a password that SASLprep forbids and RFC 8265 allows, such as one that mixes Hebrew with a Latin letter and a combining accent.
 
-**Tests.** `TestTheForwarderLogsInWhereverLibpqOrRelease06Does`, `TestAPoolerIsSentARefusedSpellingOnlyOnce` and `TestOnlyAnOddPasswordHasOtherSpellings`.
+**Tests.** `TestTheForwarderLogsInWhereverLibpqOrRelease06Does`, `TestAPoolerIsSentARefusedSpellingOnlyOnce`, `TestAnotherSpellingsRefusalDoesNotHideWhyALoginFailed`, `FuzzAPasswordIsTriedAsItsFileHasIt` and `TestOnlyAnOddPasswordHasOtherSpellings`.
