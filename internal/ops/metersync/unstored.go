@@ -14,6 +14,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -154,7 +155,7 @@ func (u *unstored) load(announced, ofRound *errand, log *slog.Logger) (answers [
 			answers = append(answers, answer{errand: e, device: Device{Application: join.Application, ID: join.Device}, eui: sessions[0].DevEui, sessions: sessions, saved: true})
 		}
 	}
-	answers = answers[max(0, len(answers)-mostUnstored):] // the others had been stored
+	answers = perhapsUnstored(answers, mostUnstored)
 	u.added, u.saved, u.size = len(answers), len(answers), int64(len(text))
 	log.Info("storing the joins that waited for the cluster when sync last stopped", "joins", len(answers), "too_old", old)
 	if unreadable > 0 {
@@ -163,6 +164,17 @@ func (u *unstored) load(announced, ofRound *errand, log *slog.Logger) (answers [
 		err = os.WriteFile(aside, text, 0o600)
 	}
 	return answers, err
+}
+
+// perhapsUnstored leaves out those that must have been stored, since that happens in order, and each errand holds only so many.
+func perhapsUnstored(answers []answer, mostOfErrand int) []answer {
+	later := map[*errand]int{}
+	for i, a := range slices.Backward(answers) {
+		if later[a.errand]++; later[a.errand] > mostOfErrand {
+			return answers[i+1:]
+		}
+	}
+	return answers
 }
 
 func (u *unstored) open(line []byte) (join savedJoin, _ []*api.Meter, err error) {

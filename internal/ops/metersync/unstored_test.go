@@ -68,3 +68,16 @@ func TestSavedJoinsAreReadInOrderWhateverBefallsTheirFile(t *testing.T) {
 	save(u)
 	restart("key")
 }
+
+func TestARoundsSavedAnswersTakeNoRoomFromTheJoins(t *testing.T) {
+	joins, round := newErrand(byEvent, nil), newErrand(byRound, nil)
+	var saved []answer
+	for i, e := range []*errand{round, joins, round, joins, round, joins} {
+		saved = append(saved, answer{errand: e, eui: uint64(i)})
+	}
+	for most, first := range map[int]uint64{3: 0, 2: 2, 1: 4} {
+		if got := perhapsUnstored(saved, most); got[0].eui != first {
+			t.Errorf("with room for %d of each, the first that is kept is number %d, want %d", most, got[0].eui, first)
+		}
+	}
+}
