@@ -75,6 +75,20 @@ func (c corrections) repeatHandover(p *putMeter) {
 	}, c.kept.End(), keptUntil, c.clock)
 }
 
+// unraiseWitnessed comes before a session is joined with its past. A restore's rows have a store's reading as their next counter, and a join
+// would pass the counters up to that without counting them as lost. Their frames would then take back other meters' losses.
+func (c corrections) unraiseWitnessed(r table.Row, m *api.Meter, p *past) {
+	if !c.level.Has(levels.Corrections) || !c.repeats.Begun() || !p.hasOtherTrace() && (!c.cold.MayHave(p.Addr) || len(c.cold.Counters(pairOf(m))) == 0) {
+		return
+	}
+	for _, row := range append([]table.Row{r}, p.endedOthers...) {
+		session := c.sessions.At(row)
+		if _, listed := c.repeats.Lists(session, session.Next()); listed && session.Next() > 0 && c.onlyClosesCounters(row) {
+			counters.Unraise(c.counters, row, c.clock)
+		}
+	}
+}
+
 // configureReplaced changes a replaced session's header and length. If its readings have needed the old ones, it keeps
 // those too: its meter got other firmware, perhaps before it joined again, and stations may hold frames of either. It reports false if there is no room.
 func (c corrections) configureReplaced(r table.Row, change *control.SettingsChange, room sessions.Correction) bool {

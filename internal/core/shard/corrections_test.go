@@ -334,6 +334,45 @@ func TestAHandoverIsRepeatedAfterARestore(t *testing.T) {
 	}
 }
 
+// The backup has the counters up to 1,001 under another row, or cold. The first store that is read begins at 1,005, and a consumer lacks all.
+func TestFramesThatComeAgainTakeBackNoOtherMetersLosses(t *testing.T) {
+	const at, lost = 1000, 20
+	for _, past := range []string{"another EUI", "an EUI that returns", "a cold session"} {
+		t.Run(past, func(t *testing.T) {
+			r, was, stored, other := newRig(t), listedAt(at), listedAt(at), newMeter(7, frame.Lean, 0)
+			r.put(other)
+			r.bring(other, 0, 1, 100)
+			r.bring(other, lost+1, 1, 100)
+			r.put(was)
+			r.bring(was, at, 1, 100)
+			r.bring(was, at+1, 1, 100)
+			if r.run(10 * time.Second); past == "a cold session" {
+				r.execute(&control.Command{Op: &control.Command_Supersede{Supersede: was.refs()}})
+				r.age()
+			} else {
+				stored.DevEui = 99
+				r.remove(was)
+			}
+			w := r.witness("broker")
+			w.Add(deliveryOf(stored, at+5), table1)
+			w.Finish()
+			if r.lead(); past == "an EUI that returns" {
+				stored = was
+			}
+			r.put(stored)
+			before := len(r.readings)
+			for fcnt := range uint32(7) {
+				r.bring(stored, at+fcnt, 1, 100)
+			}
+			r.run(10 * time.Second)
+			if got := tallyOf(r).Lost; got != lost || len(r.readings)-before != 5 {
+				t.Errorf("%d readings came, want 5, and %d are lost, want %d", len(r.readings)-before, got, lost)
+			}
+			r.must(r.state.Check())
+		})
+	}
+}
+
 func TestMarksThatLookLikeAHandoversOpenNothing(t *testing.T) {
 	r, m := newRig(t), listedAt(1000)
 	r.put(m)

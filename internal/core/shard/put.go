@@ -221,6 +221,7 @@ func (l *lifecycle) putOne(p *putMeter, room sessions.Correction, result *contro
 // joinPast closes, in a session that is about to start, every counter that its address and key have used.
 // A live one has had them all since it started.
 func (l *lifecycle) joinPast(r table.Row, m *api.Meter, p *past) {
+	corrections{l}.unraiseWitnessed(r, m, p)
 	hasCounters := chill{l}.takeOver(r, m, p)
 	for _, other := range p.endedOthers {
 		l.join(r, other)

@@ -33,4 +33,16 @@ func Lower(s *Sets, r table.Row, next uint32, clock time.Duration) bool {
 	return true
 }
 
+// Unraise takes a session's next counter back to 0, if none of its counters is closed.
+func Unraise(s *Sets, r table.Row, clock time.Duration) {
+	if open := s.copyOf(r).open(); len(open) != 1 || open[0].from > 0 || open[0].to < s.at(r).Next() || s.at(r).Is(record.LastUsed) {
+		return
+	}
+	w := s.edit(r)
+	le.PutUint32(w.Session[record.NextAt:], 0)
+	w.Session[record.TrackedAt] = 0
+	w.account(0, 0)
+	s.reopen(r, nil, clock)
+}
+
 func isFarBelow(fcnt, next uint32) bool { return fcnt < next && next-fcnt > record.WindowBits }
