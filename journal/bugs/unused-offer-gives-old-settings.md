@@ -10,7 +10,7 @@
 
 The same comparison showed that a pending session follows no change of `frame_version`, which `changeFrom` leaves out. That loses no clean frame.
 
-**Fix.** A pending session now follows the settings that a join brings, as it follows any other change of those that it shared. And the look-up puts pending sessions first, so that a confirmed one is the model.
+**Fix.** At first a pending session also followed the settings that a join brings, which [lost its backlog](pending-session-follows-a-join.md) and is undone. The look-up puts pending sessions first, so that a confirmed one is the model.
 
 **Removed meters.** `removed-meter-takes-offers-settings` remained, since a meter's home forgets at a removal which session was pending. But the offer's shard notes beside which session it stood, and the look-up now asks it, for a removed meter with several sessions.
 That takes one more command for each shard, in a call that brings back such a meter.

@@ -92,6 +92,17 @@ func TestFirmwareThatComesWithAJoinSparesTheBacklogOfAnUnheardSession(t *testing
 	}
 }
 
+// The meter used its pending session on port 1 while its station was offline, and then joined again with firmware for another port.
+func TestAPendingSessionsBacklogOutlastsFirmwareThatComesWithAJoin(t *testing.T) {
+	c, g := newCluster(3)
+	mustPut(t, g, leanJoin(1, 1))
+	mustPut(t, g, offered(2))
+	mustPut(t, g, leanJoin(3, 9))
+	if c.hear(t, g, joined(1, 2), 100, 0) != 1 {
+		t.Errorf("it gives no reading: %v", sessionsOf(t, g, 1))
+	}
+}
+
 func TestAReplacedSessionKeepsAHeaderThatItsReadingsNeeded(t *testing.T) {
 	c, g := newCluster(3)
 	mustPut(t, g, leanJoin(1, 1))

@@ -225,12 +225,13 @@ func (s *storing) plan(meters []*api.Meter, listed enrolment, k kin) (sessions [
 			s.mended[own], c.mends = true, true
 		case k.has(m.DevEui) && (!m.Pending || was == nil):
 			k.settings[m.DevEui] = settingsOf(m) // for its next session in this call
-			if isLive(row) {
-				for _, ref := range replaced[m.DevEui] {
-					changes = appendCorrection(changes, ref, changeToFollow(k.rows[nameOf(ref)], was, m))
-				}
+			if !isLive(row) {                    // new firmware may have come with the join, and the other sessions' backlogs need their own formats
+				break
 			}
-			if offered != nil && was != nil {
+			for _, ref := range replaced[m.DevEui] {
+				changes = appendCorrection(changes, ref, changeToFollow(k.rows[nameOf(ref)], was, m))
+			}
+			if offered != nil {
 				if change := changeToFollow(k.rows[nameOf(offered)], was, m); change != nil {
 					change.Ref, changes = offered, append(changes, change)
 				}
