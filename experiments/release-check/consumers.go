@@ -20,11 +20,15 @@ type consumers struct {
 	rec                   *record
 	cluster               *cluster
 	cursors, subscription *machine
-	forwarders            map[string][]*machine // by target
+	forwarders            map[string][]*machine    // by target
+	printed               map[string]func() growth // by the name of each `tail`
 }
 
 func startConsumers(rec *record, c *cluster, forward bool) *consumers {
-	s := &consumers{rec, c, newMachine(rec, "cursors"), newMachine(rec, "subscription"), map[string][]*machine{}}
+	s := &consumers{rec, c, newMachine(rec, "cursors"), newMachine(rec, "subscription"), map[string][]*machine{}, map[string]func() growth{}}
+	for _, m := range []*machine{s.cursors, s.subscription} {
+		s.printed[m.name] = watchGrowth(m.name + ".out")
+	}
 	s.cursors.args, s.subscription.args = "tail --cursors cursors.json"+asConsumer, "tail --subscription ops/subscription"+asConsumer
 	c.do("credential issue consumer ops --out .")
 	c.do("consumers register ops/subscription")
@@ -167,13 +171,19 @@ func (s *consumers) finish(admin *client.Client) {
 	}
 	replays.Wait()
 	for _, tail := range []string{"cursors", "subscription"} {
-		got := s.rec.consumer(tail, onceOrInDoubt)
+		got, printed := s.rec.consumer(tail, onceOrInDoubt), s.printed[tail]()
 		for _, file := range []string{".out", ".replay"} {
+			var size int64
 			for line := range strings.Lines(string(must(os.ReadFile(tail + file)))) {
+				size += int64(len(line))
 				// A kill may tear a subscription's last line. That reading is in doubt.
 				if line = line[max(0, strings.LastIndex(line, `{"shard"`)):]; gjson.Valid(line) {
 					v := gjson.GetMany(line, "dev_eui", "session", "fcnt", "payload")
-					got(arrival{Name: parseName(v[0].Str, v[1].Str, v[2].Uint()), Payload: must(hex.DecodeString(v[3].Str)), Replay: file == ".replay"})
+					a := arrival{Name: parseName(v[0].Str, v[1].Str, v[2].Uint()), Payload: must(hex.DecodeString(v[3].Str)), Replay: file == ".replay"}
+					if !a.Replay {
+						a.At = printed.when(size)
+					}
+					got(a)
 				}
 			}
 		}
