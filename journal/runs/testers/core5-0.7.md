@@ -25,6 +25,26 @@ Five records were each doctored in 39 ways, and one of the earlier checker's in 
 
 The records cover promises 1 to 4, erasure, the replicas' agreement and the times of takeovers. They do not cover the risk budget, sizing, wrong clocks, upgrades, waits of over ten minutes, or history that expires beside forwarders.
 
+## A false alarm with the seed 2098667127
+
+A later `all.sh` failed in `loss`, because `tail --subscription` printed 127 readings twice. Another tester, also a model, traced it. The checker was wrong, and the product broke no promise.
+
+| time | what the logs and the record show |
+|---|---|
+| 24.4 s | `tail` was killed. |
+| 24.6 to 26.8 s | The 127 readings entered the six feeds. That was before the excused time, which began at 26.9 s. |
+| 30.1 s | `tail` was started again. |
+| 30.7 s | Node 3, the survivor, was killed. |
+| 38.2 to 39.9 s | Nodes 1 and 2 opened the six streams, and `tail` printed the 127. So only those nodes stored that they were sent and confirmed. |
+| 74.4 s | `accept-loss` gave up nodes 1 and 2. |
+| 78.3 s | A new `tail` began each shard at the same offset as at 38 s, and printed them again. |
+
+[`accept-loss` gives up promise 3](../../../docs/promises.md), and [readings may then be delivered a second time](../../../docs/replication.md#accepting-loss). The checker excuses a repeat of what a consumer got during a loss, but it had no times for `tail`. It now dates each line by the size of the file. The rule is unchanged, and the check for readings that come long after an erasure now covers `tail` too.
+
+- The failed record passes once the lines of that one stretch are dated from the nodes' logs, and the check then finds all 39 doctored records.
+- `loss` passed twice with that seed, on a program built from 50bbd6121, and each time the check found all 39 doctored records. The timing differed, so no repeat in those runs needed the new times. All 821 repeats of the subscription and 475 of the cursors file were first printed during a loss.
+- `loss-restore`, `two-restores` and `single` passed with that seed, with `QUICK=true`.
+
 ## Leads
 
 - `forward network-server --replay` took 2 to 3 minutes for 10,000 to 15,000 readings of 16 gateways, on busy cores. The pace of one busy meter does not seem to explain all of that.
