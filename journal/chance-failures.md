@@ -128,3 +128,23 @@ It then passed about 500 runs, and `TestEveryKeptFrameIsDeliveredOnce` passed 68
 | Those of the shard and the registry again, on 33ac6c25 | 2 to 157 | 0 |
 | Those with a real clock that are new or changed since ec14d8fc, and need no cluster, on saturated cores | 11 or more, and 3 or more under the race detector | 0 |
 | Those of `test/commands`, and the forwarders' integration tests, likewise | At least 11 and 2 | 0 |
+
+## A slow failover beside the overload
+
+A whole run on c97b1982 failed only `TestFailover/cut-from-peers`, with 1,569 ms against the target of 1,500. The logs of the run before it show three more failed cases of that test. Two earlier runs had passed.
+
+**What the logs show.** The nodes gave their peer up after 1.4 s, and not 0.4. They do so if it has been silent for 0.56 s in the last 10 s, which is the listed `short-cut-slows-next-failover`. One node's hand-overs did come half a second late, two seconds before.
+In the other run, single nodes fell silent for half a second or more at least four times, outside the tests' own faults. The test's probe saw no late wake-up in the run whose output was kept. All four failures were in the wave of tests that runs while `TestOverload` clears its backlog, with three nodes that fill one processor at the highest priority.
+
+| guess | what was tried | result |
+|---|---|---|
+| A link that comes back still teaches patience | 36 outages, with a build that logs each silence | The longest was 225 ms |
+| A thread that lands on the overload's processor starves there | Fourteen busy processes on 8 cores, beside three such loops, twice | Gaps of up to 82 ms, against 19 if they are kept off it |
+| The same, with nodes | 36 outages on 8 cores beside those loops | Failovers of up to 1,364 ms, against 787 without them. But the machine was busier too, and no silence was over 234 ms |
+| The same, with the real test | 24 outages on 8 cores, and 60 on 21 | No silence over 170 ms, and no failover over 960 ms |
+| The host stops single processors | A real-time thread on each of the 32, for 90 minutes of heavy load | None woke over 100 ms late |
+
+So **the cause of those silences is not known.** The overload is the only suspect with any evidence, and that is weak.
+
+**Choice.** `TestOverload` now has the machine until it ends, which also deleted the code that lent it out. That adds about two minutes to a whole run. No limit, timing, workload or seed changed, as [another model checked](runs/check-of-handovers-0.7.md).
+To learn less patience from a single silence was not tried. It is what keeps a starved node's groups, and a stall within a failover would fail the test all the same.
