@@ -142,9 +142,9 @@ In the other run, single nodes fell silent for half a second or more at least fo
 | A thread that lands on the overload's processor starves there | Fourteen busy processes on 8 cores, beside three such loops, twice | Gaps of up to 82 ms, against 19 if they are kept off it |
 | The same, with nodes | 36 outages on 8 cores beside those loops | Failovers of up to 1,364 ms, against 787 without them. But the machine was busier too, and no silence was over 234 ms |
 | The same, with the real test | 24 outages on 8 cores, and 60 on 21 | No silence over 170 ms, and no failover over 960 ms |
-| The host stops single processors | A real-time thread on each of the 32, for 90 minutes of heavy load | None woke over 100 ms late |
+| The host stops single processors | A real-time thread on each of the 32, for 75 minutes of heavy load | None woke over 100 ms late |
 
 So **the cause of those silences is not known.** The overload is the only suspect with any evidence, and that is weak.
 
-**Choice.** `TestOverload` now has the machine until it ends, which also deleted the code that lent it out. That adds about two minutes to a whole run. No limit, timing, workload or seed changed, as [another model checked](runs/check-of-handovers-0.7.md).
+**Choice.** `TestOverload` now has the machine until it ends, which also deleted the code that lent it out. The fault tests then took 878 s, against 694. No limit, timing, workload or seed changed, as [another model checked](runs/check-of-handovers-0.7.md).
 To learn less patience from a single silence was not tried. It is what keeps a starved node's groups, and a stall within a failover would fail the test all the same.

@@ -41,6 +41,22 @@ The CPU's medians differ by 1%, which is within the spread. The failover was 8 t
 
 This job has no agent, forwarder or `sync`, so it says nothing of their fixes. [With 27 million meters](../where-the-time-goes.md#against-release-06), f0254dc2 showed no cost either.
 
+## The last fix, at full size
+
+`benchmarks/run.sh main` ran with 27 million meters on db888d70 and on 8333503d in turn, with the new seeds 96800 to 96802. Every audit was clean, and no report was refused.
+
+| measure | 0.6 | 8333503d |
+|---|---|---|
+| Recovered | 99.1, 99.1 and 99.1% | 99.1, 99.1 and 99.1% |
+| CPU for each report, µs | 45.1, 48.1 and 45.0 | 38.9, 63.3 and 48.7 |
+| A node's most memory, GB | 5.87, 5.85 and 5.87 | 5.85, 5.91 and 5.88 |
+| Delivery at p99, ms | 193, 203 and 192 | 189, 286 and 299 |
+| Failover, ms | 454, 500 and 392 | 440, 466 and 513 |
+| How late the load generator was at p99, ms | 7, 7 and 6 | 6, 26 and 69 |
+| Seconds for which the host withheld processors | 6, 4 and 353 | 1, 123 and 79 |
+
+The median of the CPU is 8% higher, and two runs delivered later. But the host withheld CPU from both of those, and their load generator was late too. In the one pair that it left alone, the new code took less. So these runs neither show a cost nor rule out one of some percent.
+
 ## The testers' scripts
 
 On 5a254174, the 156 scripts of bugs that earlier releases had fixed all passed. Of the 164 in `experiments/finds`, 160 ended as listed, with 14 at a time beside those.
