@@ -267,6 +267,7 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [known-bugs-of-0.5](runs/known-bugs-of-0.5.md) | What became of each known bug of that release. |
 | [sixth-release-check](runs/sixth-release-check.md), [of-edges](runs/sixth-release-check-of-edges.md) | Every promise of release 0.6, and the independent check of it. |
 | [seventh-release-check](runs/seventh-release-check.md) | That check again, with a program that is kept. It found two ways past an erasure. |
+| [eighth-release-check](runs/eighth-release-check.md) | The last check of release 0.7. Its simulations found a loss that one of the fixes had caused. |
 | [seeds-of-release-0.6](runs/seeds-of-release-0.6.md) | New seeds of both simulations, and what they found. |
 | [more-seeds-of-release-0.6](runs/more-seeds-of-release-0.6.md) | Further seeds of the whole-node simulation, and the cause of each failure. |
 | [upgrade-to-level-5](runs/upgrade-to-level-5.md) | The upgrade from 0.5, and every release's data. |
