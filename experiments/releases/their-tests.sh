@@ -5,7 +5,7 @@
 #
 #     experiments/releases/their-tests.sh final|unfinished [COMMIT] [TEST FLAGS]
 set -euo pipefail
-root=$(git rev-parse --show-toplevel) state=$1 commit=${2:-db888d70}
+root=$(git rev-parse --show-toplevel) state=$1 commit=${2:-8c77367e}
 work=${WORK:-$(mktemp -d)}
 [ -n "${WORK:-}" ] || trap 'rm -rf "$work"' EXIT
 mkdir -p "$work/earlier"

@@ -5,7 +5,7 @@
 #
 #     experiments/shardlogs/run.sh [COMMIT] [MEDLEYS]
 set -euo pipefail
-root=$(git rev-parse --show-toplevel) commit=${1:-db888d70} medleys=${2:-200}
+root=$(git rev-parse --show-toplevel) commit=${1:-8c77367e} medleys=${2:-200}
 work=${WORK:-$(mktemp -d)} shard=internal/core/shard
 [ -n "${WORK:-}" ] || trap 'rm -rf "$work"' EXIT
 mkdir -p "$work"/{earlier,this,logs-earlier,logs-this}

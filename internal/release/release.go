@@ -8,7 +8,7 @@ import (
 )
 
 // Number is in the source, since a build from an archive knows no tag. docs/releases.md lists them all.
-const Number = "0.7"
+const Number = "0.8"
 
 // Version returns Number, with the commit if the program was built in a clone, as in 0.7+1a2b3c4d.
 var Version = sync.OnceValue(func() string {

@@ -152,7 +152,7 @@ func TestTheStoredSnapshotsAreInstalled(t *testing.T) {
 			conn, err := net.Dial("tcp", s.Node(1).Address)
 			return err == nil && conn.Close() == nil
 		})
-		sender := s.replaceNode3("reweave-peer/5")
+		sender := s.replaceNode3("reweave-peer/6")
 		for group, stored := range s.storedTotals() {
 			stream := must(fs.ReadFile(streams, fmt.Sprint(group)))
 			sender.until("node 1 to take a snapshot", func(m meshMessage) bool {

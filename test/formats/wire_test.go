@@ -197,7 +197,7 @@ func (n *impostor) ask(group uint32, kind byte, body []byte, wanted func(reply [
 
 func TestANodeOfVersion1IsUnderstood(t *testing.T) {
 	s := openStored(t, versions[0])
-	n := s.replaceNode3("reweave-peer/5")
+	n := s.replaceNode3("reweave-peer/6")
 	n.until("a replication message", func(m meshMessage) bool {
 		if m.kind == 1 && (len(m.body) < 5 || le.Uint32(m.body) > shards || m.body[4] != 1) {
 			t.Fatalf("%x does not start with a group and version 1", m.body)

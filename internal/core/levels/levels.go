@@ -24,9 +24,10 @@ const (
 	Fourth
 	Fifth
 	Sixth
+	Seventh
 
 	// Newest is that of a new cluster, and of one whose upgrade to this release is final.
-	Newest = Sixth
+	Newest = Seventh
 	// Previous is the newest that the release before this one knows. Only that release can run beside this one.
 	Previous = Newest - 1
 	// Lowest is the first at which this release takes reports. A cluster below it rises to it by itself.
@@ -45,12 +46,13 @@ type Formats struct {
 
 // table never changes but by a new row, whose migration is in package shard.
 var table = [Newest + 1]Formats{
-	First:  {Entry: 1, Snapshot: 1, Checkpoint: 2},
-	Second: {Entry: 3, Snapshot: 5, Checkpoint: 6},
-	Third:  {Entry: 4, Snapshot: 7, Checkpoint: 8, Mesh: "reweave-peer/3"},
-	Fourth: {Entry: 5, Snapshot: 9, Checkpoint: 10, Mesh: "reweave-peer/4"},
-	Fifth:  {Entry: 6, Snapshot: 11, Checkpoint: 12, Mesh: "reweave-peer/5"},
-	Sixth:  {Entry: 7, Snapshot: 13, Checkpoint: 14, Mesh: "reweave-peer/6"},
+	First:   {Entry: 1, Snapshot: 1, Checkpoint: 2},
+	Second:  {Entry: 3, Snapshot: 5, Checkpoint: 6},
+	Third:   {Entry: 4, Snapshot: 7, Checkpoint: 8, Mesh: "reweave-peer/3"},
+	Fourth:  {Entry: 5, Snapshot: 9, Checkpoint: 10, Mesh: "reweave-peer/4"},
+	Fifth:   {Entry: 6, Snapshot: 11, Checkpoint: 12, Mesh: "reweave-peer/5"},
+	Sixth:   {Entry: 7, Snapshot: 13, Checkpoint: 14, Mesh: "reweave-peer/6"},
+	Seventh: {Entry: 8, Snapshot: 15, Checkpoint: 16, Mesh: "reweave-peer/7"},
 }
 
 // Formats panics for a level that has no row, since any version that it chose would be misread.

@@ -32,6 +32,7 @@ func (p *parts) migrate() {
 		chill{&lifecycle{parts: p}}.migrate()
 	case levels.Sixth:
 		kept.CountRanges(p.kept)
+	case levels.Seventh:
 	default:
 		panic(fmt.Sprintf("a shard has no migration to level %d", p.level))
 	}
