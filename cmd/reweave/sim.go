@@ -25,12 +25,16 @@ type fleetFlags struct {
 	ReadingBytes int           `default:"40" help:"Length of a reading that no payload describes."`
 	FrameVersion uint8         `default:"2" enum:"1,2" help:"Version of the frame that the meters send."`
 	ReceivedCRC  bool          `name:"received-crc" help:"Stations pass on the CRC that came with a plain frame."`
+	Crowd        float64       `placeholder:"METERS" help:"Meters at each address, on average: 0.8 in a fleet of 27 million, and 8 in one of 270 million. A run narrows its fleet's addresses to get that, and a score adds silent meters."`
 	Seed         uint64        `default:"1" help:"Seed of everything random."`
 }
 
 func (f fleetFlags) fleet() (sim.Fleet, error) {
+	if !(f.Crowd >= 0 && f.Crowd <= sim.MaxCrowd) {
+		return sim.Fleet{}, fmt.Errorf("--crowd is %v; want 0 to %d", f.Crowd, sim.MaxCrowd)
+	}
 	format, err := frame.NewFormat(f.ReadingBytes)
-	return sim.Fleet{Seed: f.Seed, Format: format, Profile: f.Profile, Version: f.FrameVersion, ReceivedCRC: f.ReceivedCRC}, err
+	return sim.Fleet{Seed: f.Seed, Format: format, Profile: f.Profile, Version: f.FrameVersion, ReceivedCRC: f.ReceivedCRC, Crowd: f.Crowd}, err
 }
 
 // scenarioFlags change a named scenario. What is not given stays as the scenario has it.

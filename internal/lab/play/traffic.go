@@ -76,6 +76,7 @@ func FromLog(fleet sim.Fleet, log []sim.Transmission, meters int) Traffic {
 	for kind := range kinds {
 		t.digest += uint64(crc32.ChecksumIEEE([]byte(kind)))
 	}
+	t.narrow()
 	t.Stations = slices.Sorted(maps.Keys(heard))
 	// A survey may number its stations freely, and a log gives no positions.
 	const maxSites = 100_000
@@ -99,12 +100,19 @@ func FromScenario(fleet sim.Fleet, s sim.Scenario) (Traffic, error) {
 		generator: g, share: s.Share, turns: uint64(most),
 		population: s.Population, hasEarlier: s.Population.Earlier > 0, digest: s.Population.Digest(),
 	}
+	t.narrow()
 	t.garbage = int(min(1e4*s.Rate/float64(max(s.Share.Of, 1)), 2e9))
 	t.stationRate = 3 * s.Rate / float64(s.Stations)
 	if s.Retransmit > 0 {
 		t.repeatsWithin = 20 * time.Second
 	}
 	return t, nil
+}
+
+// narrow crowds the fleet's addresses, if it asks for that. Meters at other addresses will then not do.
+func (t *Traffic) narrow() {
+	t.fleet = t.fleet.Narrowed(t.meters)
+	t.digest += generations * uint64(t.fleet.Narrowing()-1)
 }
 
 // lingering divides a station's linger between the schedule and its client. A station with several reports in each linger

@@ -17,14 +17,20 @@ const (
 
 	addressBits = 25
 	slotBits    = meterBits - addressBits
+
+	// MaxCrowd is how many meters each address has in a fleet of MaxMeters.
+	MaxCrowd = 1 << slotBits
 )
 
 // An addressPlan gives each meter a random address under the operator's prefix.
 // It permutes the meter indices and drops the low bits, so addresses are shared
 // as often as chance would have it (27M meters take 55% of the addresses, 0.8
 // to an address on average), and yet the meters on an address can be listed
-// without a table.
-type addressPlan struct{ key uint32 }
+// without a table. A narrowed plan then divides the address, so that neighbours share one.
+type addressPlan struct {
+	key     uint32
+	divisor uint32 // 1 if every address is in use
+}
 
 const (
 	meterMask = MaxMeters - 1
@@ -48,7 +54,7 @@ func inverse(odd uint32) uint32 {
 func fold(x uint32) uint32 { return x&meterMask ^ x&meterMask>>foldBits }
 
 func (p addressPlan) address(meter uint32) uint32 {
-	return AddrPrefix | fold(fold(fold(meter^p.key)*mulA)*mulB)>>slotBits
+	return AddrPrefix | fold(fold(fold(meter^p.key)*mulA)*mulB)>>slotBits/p.divisor
 }
 
 // meters yields every index below MaxMeters that has the address.
@@ -57,8 +63,10 @@ func (p addressPlan) meters(address uint32) iter.Seq[uint32] {
 		if address&AddrPrefixMask != AddrPrefix {
 			return
 		}
-		for slot := range uint32(1 << slotBits) {
-			if !yield((fold(fold(fold(address<<slotBits|slot)*invB)*invA) ^ p.key) & meterMask) {
+		slots := uint64(p.divisor) << slotBits
+		first := uint64(address&^AddrPrefixMask) * slots
+		for slot := first; slot < min(first+slots, MaxMeters); slot++ {
+			if !yield((fold(fold(fold(uint32(slot))*invB)*invA) ^ p.key) & meterMask) {
 				return
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"iter"
+	"math"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
@@ -20,7 +21,32 @@ type Fleet struct {
 	Version uint8
 	// ReceivedCRC says that its stations pass on the CRC that came with a plain frame.
 	ReceivedCRC bool
+	// Crowd, if set, is how many meters an address has on average, up to MaxCrowd.
+	Crowd float64
+	// narrowing is what Narrowed divides the addresses by, or 0.
+	narrowing uint32
 }
+
+// Size is how many meters the fleet has if it uses every address.
+func (f Fleet) Size() int {
+	if f.Crowd == 0 {
+		return FleetMeters
+	}
+	return int(f.Crowd * (1 << addressBits))
+}
+
+// Narrowed returns the fleet with so few addresses that this many meters make its Crowd. Noise
+// shows those addresses too, as it does where all are in use. They are the lowest, so damage to an
+// address's high bits still leads to no meter, which in a fleet of that Size it would.
+func (f Fleet) Narrowed(meters int) Fleet {
+	if f.Crowd > 0 && meters > 0 {
+		f.narrowing = uint32(min(math.Round(float64(f.Size())/float64(meters)), 1<<addressBits))
+	}
+	return f
+}
+
+// Narrowing is above 1 if the fleet has only one address in that many.
+func (f Fleet) Narrowing() uint32 { return max(f.narrowing, 1) }
 
 // euiBase is locally administered, so no real device has one of the fleet's EUIs.
 const euiBase = 0x02fe_0000_0000_0000
@@ -74,7 +100,9 @@ func (Fleet) Meter(eui frame.EUI64) (uint32, bool) {
 	return uint32(eui - euiBase), eui-euiBase < MaxMeters
 }
 
-func (f Fleet) addresses() addressPlan { return addressPlan{uint32(streamAddress.draw(f.Seed, 0))} }
+func (f Fleet) addresses() addressPlan {
+	return addressPlan{uint32(streamAddress.draw(f.Seed, 0)), f.Narrowing()}
+}
 
 // Addr is a meter's address. All lie under AddrPrefix, and they are not unique.
 func (f Fleet) Addr(meter uint32) frame.DevAddr { return frame.DevAddr(f.addresses().address(meter)) }
@@ -182,7 +210,12 @@ func (f Fleet) AppendFrame(dst []byte, t *Transmission) []byte {
 		if len(t.Copies) > 0 {
 			line ^= uint64(t.Copies[0].Station) << 40
 		}
-		return streamNoise.append(dst, f.LayoutOf(t).Size(), f.Seed, line)
+		layout := f.LayoutOf(t)
+		dst = streamNoise.append(dst, layout.Size(), f.Seed, line)
+		if f.narrowing > 1 {
+			f.narrowNoise(layout, dst[len(dst)-layout.Size():])
+		}
+		return dst
 	}
 	var reading [frame.MaxReadingLen]byte
 	s := f.Session(t.Meter)
@@ -191,4 +224,14 @@ func (f Fleet) AppendFrame(dst []byte, t *Transmission) []byte {
 		panic(err) // a log has only uplinks that fit a frame
 	}
 	return dst
+}
+
+// narrowNoise gives a foreign frame one of the fleet's addresses, below whatever prefix it has.
+func (f Fleet) narrowNoise(layout *frame.Layout, noise []byte) {
+	addr := layout.NwkAddr(noise) / frame.NwkAddr(f.narrowing)
+	if layout.Profile() == frame.Plain { // its address follows the MHDR
+		binary.LittleEndian.PutUint32(noise[1:], uint32(addr.WithPrefix(layout.Addr(noise).Prefix())))
+	} else {
+		layout.PutNwkAddr(noise, addr)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -50,6 +51,27 @@ func TestAddressesAreAsCrowdedAsChanceMakesThem(t *testing.T) {
 	near(t, "share of addresses taken", taken/sampled, 1-math.Exp(-mean), 0.015)
 	if others := slices.Collect(f.MetersAt(1)); others != nil {
 		t.Errorf("meters %v lie outside the prefix", others)
+	}
+}
+
+func TestANarrowedFleetAndItsNoiseMeetItsCrowd(t *testing.T) {
+	const meters, crowd, lines = 40_000, 8, 2000
+	for _, profile := range []frame.Profile{frame.Plain, frame.Full, frame.Strong} {
+		f := Fleet{Seed: 3, Format: frame.Default(), Profile: profile, Crowd: crowd}.Narrowed(meters)
+		at := map[frame.NwkAddr]float64{}
+		for m := range uint32(meters) {
+			at[f.Addr(m).NwkAddr()]++
+		}
+		near(t, "meters to an address", meters/float64(len(at)), crowd, 0.05)
+		if !slices.Contains(slices.Collect(f.MetersAt(f.Addr(7))), 7) {
+			t.Error("a meter is not listed at its address")
+		}
+		var met float64
+		for i := range time.Duration(lines) {
+			noise := &Transmission{Noise: true, At: i, SF: 7}
+			met += at[f.LayoutOf(noise).NwkAddr(f.AppendFrame(nil, noise))]
+		}
+		near(t, "meters at the address that noise shows", met/lines, crowd, 0.3)
 	}
 }
 

@@ -78,7 +78,7 @@ func (ms *meters) visit(addr frame.NwkAddr, withHistory bool) (silent []meter) {
 	}
 	ms.visited[addr] = true
 	for index := range ms.fleet.MetersAt(sim.AddrPrefix | frame.DevAddr(addr)) {
-		if index < sim.FleetMeters && ms.byIndex[index] == nil {
+		if int(index) < ms.fleet.Size() && ms.byIndex[index] == nil {
 			silent = append(silent, ms.silent(index, withHistory))
 		}
 	}
