@@ -21,6 +21,7 @@ type decoder struct {
 	plan        plan
 	hints       repair.Hints
 	work, limit int
+	worked      int  // in all earlier searches
 	sure        bool // an offer is so likely that looking further is wasted
 
 	views     []*view
@@ -57,6 +58,7 @@ func (d *decoder) candidates(copies []repair.Copy, m *Match, hints *repair.Hints
 	for i := range d.ones {
 		d.ones[i] = d.prediction.Bytes[i].Ones()
 	}
+	d.worked += d.work
 	d.shares, d.work, d.offers, d.offered = hints.DamagePrior.Shares(), 0, d.offers[:0], d.offered[:0]
 	d.views, d.groupNorm, d.hints = d.views[:0], neverCost, *hints
 	d.search(repair.Quick, 0)

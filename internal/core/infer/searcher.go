@@ -35,6 +35,9 @@ type Searcher struct {
 // used while its result is.
 func NewSearcher(blind *repair.Solver) *Searcher { return &Searcher{blind: blind} }
 
+// Worked returns the work of all its searches so far, and of its blind solver's, in about nanoseconds.
+func (s *Searcher) Worked() int { return s.decoder.worked + s.decoder.work + s.blind.Worked() }
+
 // Candidates returns what the copies may have been, likeliest first. Their layout
 // is l, unless m has found a sender. Without one, it is the blind solver's result.
 // Full and Deep leave out what Quick gives for the same arguments. The result is

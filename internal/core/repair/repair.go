@@ -71,6 +71,9 @@ func NewSolver(format *frame.Format) *Solver {
 	return &Solver{search: newPlanner()}
 }
 
+// Worked returns the work of all its searches so far, in units of one to two nanoseconds.
+func (s *Solver) Worked() int { return s.search.worked + s.search.work }
+
 // begin starts a search, and reports whether there is anything to search.
 func (s *Solver) begin(l *frame.Layout, copies []Copy, hints Hints) bool {
 	if !l.HasChecks() {

@@ -26,6 +26,7 @@ type search struct {
 	least       float32 // the least worth of an offer
 	leastBlind  float32 // and of one whose counter cannot be judged here
 	work, limit int
+	worked      int  // in all earlier searches
 	likely      bool // a new offer is Likely
 	sure        bool // an offer is so likely that looking further is wasted
 
@@ -47,7 +48,7 @@ func (s *search) common(prior float32) bool { return prior <= s.plan.rarest }
 // start takes the usable copies, and reports whether there are any.
 func (s *search) start(c *code, copies []Copy, hints Hints) bool {
 	s.code, s.copies, s.offers, s.offerHashes = c, s.copies[:0], s.offers[:0], s.offerHashes[:0]
-	s.work, s.sure, s.movedGain = 0, false, blindGain
+	s.worked, s.work, s.sure, s.movedGain = s.worked+s.work, 0, false, blindGain
 	s.priors.set(hints.DamagePrior)
 	s.sparing = hints.Sparing
 	for _, one := range copies {
