@@ -39,7 +39,7 @@ func (f fleetFlags) fleet() (sim.Fleet, error) {
 
 // scenarioFlags change a named scenario. What is not given stays as the scenario has it.
 type scenarioFlags struct {
-	Model         *string        `placeholder:"NAME" help:"Damage model: bytes (default), symbols, symbols-aligned, long-bursts, scattered, lost-tail, agreeing, neighbour-bins, collision, pulses, fading, mixed, or weak-bursts or weak-fades, which follow the signal."`
+	Model         *string        `placeholder:"NAME" help:"Damage: day or storm, from a real demodulator, or one of its channels, such as radio-collision. Or a model, such as bytes (default) or symbols. An unknown name lists them all."`
 	Rate          *float64       `placeholder:"10000" help:"Readings a second."`
 	Duration      *time.Duration `placeholder:"10s" help:"Length of the log."`
 	Stations      *int           `placeholder:"1800" help:"Number of stations."`

@@ -14,6 +14,7 @@ import (
 type Generator struct {
 	scenario      Scenario
 	model         damage.Model
+	mix           *damage.Mix // in place of model
 	followsSignal bool
 	region        region
 	stations      []station
@@ -31,13 +32,15 @@ func NewGenerator(s Scenario) (*Generator, error) {
 		return nil, err
 	}
 	model, err := damage.ByName(s.Model)
-	if err != nil {
+	mix := damage.MixByName(s.Model)
+	if err != nil && mix == nil {
 		return nil, err
 	}
 	r := regionRand(s.Seed)
 	g := &Generator{
 		scenario:      s,
 		model:         model,
+		mix:           mix,
 		followsSignal: damage.FollowsSignal(s.Model),
 		region:        newRegion(r, s.Stations),
 	}

@@ -56,7 +56,11 @@ func (g *Generator) receive(r *rand.Rand, e emission) Transmission {
 	s := &g.scenario
 	t := e.Transmission
 	t.FreqHz = channels[e.channel%uint64(len(channels))]
-	t.SF = 7 + int(streamRadio.draw(s.Seed, uint64(e.neighbour))%6)
+	rates := uint64(frame.MaxSF - frame.MinSF + 1)
+	if g.mix != nil {
+		rates = damage.SpreadingFactors
+	}
+	t.SF = frame.MinSF + int(streamRadio.draw(s.Seed, uint64(e.neighbour))%rates)
 
 	frameBytes := s.FrameBytes
 	if t.Payload != nil {
@@ -75,6 +79,7 @@ func (g *Generator) receive(r *rand.Rand, e emission) Transmission {
 	n = min(n, len(near))
 	air := damage.Air{SF: t.SF, Seed: r.Uint64()}
 	t.Copies = make([]Copy, 0, n)
+	var struck []int // the copies that the mix is to damage
 	for rank, id := range near {
 		missing := n - len(t.Copies)
 		if missing == 0 {
@@ -96,10 +101,17 @@ func (g *Generator) receive(r *rand.Rand, e emission) Transmission {
 			}
 			c.SNR = float32(math.Round(4*(leastSNR(t.SF)-air.Shortfall)) / 4)
 			c.RSSI = noiseFloor + float32(math.Round(float64(c.SNR)))
-		} else if r.Float64() < damaged {
+		} else if hit := r.Float64() < damaged; hit && g.mix != nil {
+			struck = append(struck, len(t.Copies))
+		} else if hit {
 			c.Flip = g.model.Mask(r, air, frameBytes)
 		}
 		t.Copies = append(t.Copies, c)
+	}
+	if struck != nil {
+		for i, mask := range g.mix.Masks(r, t.SF, frameBytes, len(struck)) {
+			t.Copies[struck[i]].Flip = mask
+		}
 	}
 	return t
 }

@@ -42,7 +42,7 @@ type Scenario struct {
 	// Exploding is how many of each second's readings get damage.Explosion.
 	Exploding float64
 
-	Model   string  // one of damage.Names
+	Model   string  // one of damage.Names or damage.MixNames
 	Damaged float64 // share of copies damaged outside the storm
 
 	// StormStations is the share of stations, all neighbours, at which

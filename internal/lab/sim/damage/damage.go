@@ -2,7 +2,8 @@
 //
 // A model yields an XOR mask, so it needs only the frame's length. The models
 // differ in kind on purpose: no public capture pairs damaged frames with their
-// true bytes, so a decoder has to do well on all of them.
+// true bytes, so a decoder has to do well on all of them. A [Mix] draws masks
+// that an independent demodulator gave, and is the standard for quoted figures.
 package damage
 
 import (
@@ -74,7 +75,7 @@ func Names() []string { return slices.Sorted(maps.Keys(models)) }
 func ByName(name string) (Model, error) {
 	m, ok := models[name]
 	if !ok {
-		return nil, fmt.Errorf("no damage model %q; there are %s", name, strings.Join(Names(), ", "))
+		return nil, fmt.Errorf("no damage model %q; there are %s", name, strings.Join(slices.Concat(MixNames(), Names()), ", "))
 	}
 	return m, nil
 }
