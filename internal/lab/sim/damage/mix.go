@@ -27,7 +27,7 @@ var channels = []channel{
 
 const (
 	channelPrefix = "radio-"
-	// FittingSuffix, after a mix's name, takes the half of the masks that is for fitting and tuning.
+	// FittingSuffix follows a mix's name to take the half of the masks that is for fitting and tuning.
 	// Figures are quoted from the other half, which the name alone takes.
 	FittingSuffix = "/fit"
 	// stormLightning is added to a day's 100, since a storm takes the damaged share from 12% to 60%.
