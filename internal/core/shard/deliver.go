@@ -15,6 +15,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/core/shard/table"
+	"fernmoor.example/reweave/internal/core/trend"
 )
 
 // delivery turns verified frames into readings, and reports into verdicts. It alone writes to the feeds.
@@ -253,6 +254,9 @@ func (d *delivery) storeVerdict(verdict []byte, reason api.Reason, h *held.Copy)
 		verdict = lateErasure{d.parts}.blank(verdict)
 	}
 	d.verdicts.Append(verdict)
+	if trend.AwaitsRegistry(reason) {
+		d.accounts.Setbacks.Unverified(d.totals.Verdicts(), record.Report(verdict).Frame(), reason)
+	}
 	if d.totals.CountVerdict(reason); h != nil {
 		d.release(h)
 	}

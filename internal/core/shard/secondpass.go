@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
@@ -50,7 +51,9 @@ func (d secondPass) step(s *entry.Step, layout *frame.Layout) error {
 func (d secondPass) deliverIntact(s *entry.Step, layout *frame.Layout) error {
 	o, err := d.newOffer(s.Proof, layout, s.Report.Frame(), s.Report)
 	if o.came = (arrival{searched: true, Came: s.Came}); err == nil {
-		d.deliver(&o)
+		if f, _ := d.deliver(&o); f.Reason == api.Reason_REASON_UNSPECIFIED {
+			d.accounts.Setbacks.Verified(o.data)
+		}
 	}
 	return err
 }

@@ -45,6 +45,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/core/shard/table"
+	"fernmoor.example/reweave/internal/core/trend"
 	"fernmoor.example/reweave/internal/store/numbering"
 )
 
@@ -141,6 +142,9 @@ func (s *State) KeepIn(feed record.Feed) { s.kept.Feed = feed }
 
 // ArchiveInto gives a State its archive of tombstones, which must be as it was when the State's image was captured.
 func (s *State) ArchiveInto(a sessions.Archive) { s.lifecycle.archive = a }
+
+// NoteSetbacksIn says where a shard notes its losses and its unverified frames.
+func NoteSetbacksIn(s *State, setbacks *trend.Setbacks) { s.accounts.Setbacks = setbacks }
 
 // SetArrivals says where delivered frames are noted.
 func (s *State) SetArrivals(a *arrivals.Table) { s.delivery.arrivals = a }

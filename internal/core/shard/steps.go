@@ -152,6 +152,7 @@ func (d *delivery) deliverKept(s *entry.Step, layout *frame.Layout) error {
 			d.kept.Erase(s.Number)
 		} else if _, receipt := d.deliver(&o); receipt.IsFor(s.Number) {
 			d.kept.Resolve(s.Number, receipt)
+			d.accounts.Setbacks.Verified(o.data)
 		}
 	case d.kept.MovedSince(s.Number): // it may wait at another offset
 		d.kept.TryAgain(kept.Due(layout.Addr(o.data)) | kept.Changed)

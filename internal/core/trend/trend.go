@@ -10,11 +10,16 @@ import (
 	"fernmoor.example/reweave/api"
 )
 
-// The counts reach back from window to one step more.
-const window, step = 10 * time.Minute, 30 * time.Second
+// Window is how far the counts reach back, or up to one step more.
+const Window = 10 * time.Minute
+
+const step = 30 * time.Second
 
 // Shard follows one replica. The zero value is ready, and it is safe for concurrent use.
 type Shard struct {
+	// Setbacks must be told of all that the replica applies.
+	Setbacks Setbacks
+
 	mu        sync.Mutex
 	samples   []sample // oldest first
 	consumers map[string]progress
@@ -23,14 +28,21 @@ type Shard struct {
 type sample struct {
 	at     time.Duration
 	totals *api.ShardTotals
-	// leastLost is the lowest count of lost readings from then until the next sample.
-	leastLost uint64
 }
 
 // progress is when a consumer last confirmed a reading, or had none to confirm.
 type progress struct {
 	at        time.Duration
 	confirmed uint64
+}
+
+// Restart is for a replica that has loaded its state, and so has not seen what led to it.
+func (s *Shard) Restart() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.samples = nil
+	s.Setbacks.losses.forget(math.MaxUint64)
+	s.Setbacks.frames.forget(math.MaxUint64)
 }
 
 // Observe should be called about once a second. It keeps the status's totals, which must not change.
@@ -44,26 +56,27 @@ func (s *Shard) Observe(now time.Duration, r *api.ReplicaStatus) *api.Trend {
 		s.samples = nil
 	}
 	if n := len(s.samples); n == 0 || now-s.samples[n-1].at >= step {
-		s.samples = append(s.samples, sample{now, r.Totals, math.MaxUint64})
+		s.samples = append(s.samples, sample{now, r.Totals})
 	}
-	s.samples = slices.DeleteFunc(s.samples, func(old sample) bool { return now-old.at > window+step })
+	s.samples = slices.DeleteFunc(s.samples, func(old sample) bool { return now-old.at > Window+step })
 
 	first := s.samples[0]
+	s.Setbacks.losses.forget(first.totals.Losses)
+	s.Setbacks.frames.forget(first.totals.Verdicts)
 	was, is := first.totals.Tally(), r.Totals.Tally()
-	// A backlog takes back losses from before the window. Those readings are no new ones, and make up for no new loss.
-	last := &s.samples[len(s.samples)-1]
-	last.leastLost = min(last.leastLost, is.Lost)
-	leastLost := was.Lost
-	for _, sample := range s.samples {
-		leastLost = min(leastLost, sample.leastLost)
-	}
+	lost := min(is.Lost, s.Setbacks.losses.standing(growth(first.totals.Losses, r.Totals.Losses), r.Totals.Losses, api.Reason_REASON_UNSPECIFIED))
+	// The readings that took back losses from before the window are no new ones.
+	older := growth(is.Lost, was.Lost+lost)
 	t := &api.Trend{
 		Seconds: (now - first.at).Seconds(), Verdicts: growth(first.totals.Verdicts, r.Totals.Verdicts),
-		Delivered: growth(was.Delivered+was.Lost-leastLost, is.Delivered), Lost: is.Lost - leastLost,
+		Delivered: growth(was.Delivered+older, is.Delivered), Lost: lost,
 		Unrecoverable: slices.Clone(r.Totals.Unrecoverable), StalledS: s.stalls(now, r.Consumers, is.Delivered),
 	}
-	for reason := range min(len(t.Unrecoverable), len(first.totals.Unrecoverable)) {
-		t.Unrecoverable[reason] = growth(first.totals.Unrecoverable[reason], t.Unrecoverable[reason])
+	for reason, reports := range t.Unrecoverable {
+		if reason < len(first.totals.Unrecoverable) {
+			reports = growth(first.totals.Unrecoverable[reason], reports)
+		}
+		t.Unrecoverable[reason] = s.Setbacks.frames.standing(reports, r.Totals.Verdicts, api.Reason(reason))
 	}
 	return t
 }

@@ -1,12 +1,12 @@
 package trend
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func TestOnlyWhatIsRecentCounts(t *testing.T) {
@@ -42,23 +42,47 @@ func TestAConsumerStallsOnlyWhileReadingsWait(t *testing.T) {
 // 110. Another 10 are delivered each second, and 10 are lost in each of 50 seconds.
 func afterBacklog(losingFrom uint64) (last *api.Trend) {
 	var s Shard
-	since := func(second, from, seconds uint64) uint64 { return min(max(second, from)-from, seconds) }
+	const older = 50_000
+	s.Setbacks.Lost(0, 1, 0, older)
+	totals := &api.ShardTotals{Losses: older}
 	for second := range uint64(201) {
-		back := 5000 * since(second, 100, 10)
-		last = s.Observe(time.Duration(second)*time.Second, &api.ReplicaStatus{Ready: true, Totals: &api.ShardTotals{
-			ReadingsClean: 10*second + back, Losses: 50_000 + 10*since(second, losingFrom, 50), LossesTakenBack: back}})
+		last, totals = s.Observe(time.Duration(second)*time.Second, &api.ReplicaStatus{Ready: true, Totals: totals}), proto.CloneOf(totals)
+		totals.ReadingsClean += 10
+		if second >= losingFrom && second < losingFrom+50 {
+			s.Setbacks.Lost(totals.Losses, 1+second%2, uint32(older+20*second), uint32(older+20*second+10))
+			totals.Losses += 10
+		}
+		for ; second >= 100 && totals.LossesTakenBack < min(older, 5000*(second-99)); totals.LossesTakenBack++ {
+			s.Setbacks.Found(1, uint32(totals.LossesTakenBack), uint32(totals.LossesTakenBack+1))
+			totals.ReadingsClean++
+		}
 	}
 	return last
 }
 
 func TestABacklogMakesUpForNoNewLoss(t *testing.T) {
-	if got := afterBacklog(115); got.Lost != 500 || got.Delivered != 2000 {
-		t.Errorf("with losses after the backlog: %v", got)
-	}
-	knownbug.Expect(t, "backlog-cancels-earlier-losses", func() error {
-		if got := afterBacklog(40); got.Lost != 500 {
-			return fmt.Errorf("with losses before the backlog: %v", got)
+	for _, losingFrom := range []uint64{40, 80, 115} {
+		if got := afterBacklog(losingFrom); got.Lost != 500 || got.Delivered != 2000 {
+			t.Errorf("with losses from second %d: %v", losingFrom, got)
 		}
-		return nil
-	})
+	}
+}
+
+// After an outage every meter of a large shard shows a gap, and its backlog then fills it.
+func TestMoreGapsThanAreRememberedAreStillTakenBack(t *testing.T) {
+	const meters, each = 500_000, 4
+	for _, staying := range []uint64{0, 100_000, meters} {
+		var s Shard
+		s.Observe(0, &api.ReplicaStatus{Ready: true, Totals: &api.ShardTotals{}})
+		for session := range uint64(meters) {
+			s.Setbacks.Lost(each*session, session, 7, 7+each)
+		}
+		for session := staying; session < meters; session++ {
+			s.Setbacks.Found(session, 7, 7+each)
+		}
+		got := s.Observe(time.Minute, &api.ReplicaStatus{Ready: true, Totals: &api.ShardTotals{Losses: each * meters}}).Lost
+		if want := each * staying; got < want*85/100 || got > want*115/100 || len(s.Setbacks.losses.all) > mostSetbacks {
+			t.Errorf("%d are lost, of which it tells %d from %d gaps", want, got, len(s.Setbacks.losses.all))
+		}
+	}
 }

@@ -54,11 +54,7 @@ type Report struct {
 	Rotation *Rotation `json:"rotation,omitempty"`
 	// ReadingBytes are the lengths that meters' readings may have.
 	ReadingBytes []uint32 `json:"reading_bytes"`
-	// WrongPerYear is the expected number of wrong lean or strong deliveries in
-	// a year, at each answering node's mean rate since it started.
-	WrongPerYear float64 `json:"expected_wrong_per_year"`
-	// PlainWrongPerYear is the same for plain deliveries, which have only LoRaWAN's MIC.
-	PlainWrongPerYear float64 `json:"expected_wrong_plain_per_year"`
+	WrongDeliveries
 }
 
 // Node describes one node. If Error is set, the fields after it are not.
@@ -97,8 +93,6 @@ type Consumer struct {
 	Forwarders []Forwarder `json:"forwarders,omitempty"`
 }
 
-const secondsAYear = 365.25 * 24 * 3600
-
 // Assess judges the cluster. Stations that are gone, and a rotation, show only in a status with detail.
 func Assess(status *api.ClusterStatus, now time.Time) Report {
 	r := Report{Version: 1, State: Healthy, Nodes: []Node{}, Groups: groupsOf(status)}
@@ -106,8 +100,7 @@ func Assess(status *api.ClusterStatus, now time.Time) Report {
 	for _, s := range status.Nodes {
 		r.Nodes = append(r.Nodes, nodeOf(s, status.Topology))
 		r.SecondPass.add(s.SecondPass)
-		r.WrongPerYear += WrongPerYear(s.ExpectedWrong, s.UptimeS)
-		r.PlainWrongPerYear += WrongPerYear(PlainRisk(s), s.UptimeS)
+		r.noteRisk(s)
 	}
 	slices.SortFunc(r.Nodes, func(a, b Node) int { return cmp.Compare(a.ID, b.ID) })
 
@@ -123,7 +116,7 @@ func Assess(status *api.ClusterStatus, now time.Time) Report {
 	r.Unadmitted, r.Spools = unadmittedOf(status), spoolsOf(status, now)
 	r.Rotation, r.CrowdedZones = rotationOf(status), topology.Crowded(status.Topology)
 	r.TroubledMeters, r.Resending = troubledMeters(status), resendingOf(status, now)
-	traffic := trafficProblems(status, r.Totals, r.TroubledMeters, now)
+	traffic := trafficProblems(status, r, now)
 	r.Problems = slices.Concat(levelProblems(r, status), problemsOf(r, status, now), upgradeProblems(r), zoneProblems(r, status.Topology), r.Rotation.problems(), traffic, r.Spools.problems())
 	if r.Problems == nil {
 		r.Problems = []Problem{} // a list in JSON too
@@ -162,14 +155,6 @@ func (r *Report) judge() {
 		r.State = Degraded
 	}
 }
-
-// WrongPerYear extends to a year the expected wrong deliveries of some seconds.
-func WrongPerYear(expected, seconds float64) float64 {
-	return expected / max(seconds, 1) * secondsAYear
-}
-
-// PlainRisk returns the wrong deliveries to be expected of a node's trials of a 32-bit MIC.
-func PlainRisk(s *api.NodeStatus) float64 { return float64(s.FailedMicTrials) / (1 << 32) }
 
 // Answering counts the nodes that gave their status.
 func (r Report) Answering() (nodes int) {

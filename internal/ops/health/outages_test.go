@@ -1,6 +1,7 @@
 package health
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -67,8 +68,20 @@ func TestASilenceOutlastsTheDisksThatCountedTheReports(t *testing.T) {
 
 func TestTheRiskOfPlainFramesIsShown(t *testing.T) {
 	s := sound()
-	s.Nodes[0].UptimeS, s.Nodes[0].ExpectedWrong, s.Nodes[0].FailedMicTrials = secondsAYear, 0.001, 1<<30
-	wantReport(t, Assess(s, now), Healthy, "0.001 a year, and 0.25 of plain frames")
+	s.Nodes[0].UptimeS, s.Nodes[0].ExpectedWrong, s.Nodes[0].FailedMicTrials = secondsAYear, 0.01, 1<<30
+	r := Assess(s, now)
+	if wantReport(t, r, Healthy, "0.26, from the failed trials"); math.Abs(r.WrongPerYear-0.01)+math.Abs(r.PlainWrongPerYear-0.25) > 1e-9 {
+		t.Errorf("got %+v", r.WrongDeliveries)
+	}
+}
+
+func TestAStormIsNotTakenForAYear(t *testing.T) {
+	s := sound()
+	for _, n := range s.Nodes {
+		n.UptimeS = 600
+	}
+	s.Nodes[0].ExpectedWrong = 0.0012 * 600 / secondsAYear
+	wantReport(t, Assess(s, now), Healthy, "2.3e-08, from the failed trials of the last 10m0s. The cap allows 0.00095 a year")
 }
 
 func TestARevokedCredentialDoesNotStandForASoundOne(t *testing.T) {

@@ -44,8 +44,7 @@ func (o outage) since(unixMs int64) time.Duration {
 }
 
 // sendingBacklog counts the stations that have lately offered old reports. It returns 0 if they are too few to explain a fleet's losses.
-func sendingBacklog(status *api.ClusterStatus, now time.Time) int {
-	const lately = 10 * time.Second
+func sendingBacklog(status *api.ClusterStatus, now time.Time, lately time.Duration) int {
 	connected, sending := 0, map[uint64]bool{}
 	for _, n := range status.Nodes {
 		for _, s := range n.Stations {

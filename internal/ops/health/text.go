@@ -90,7 +90,7 @@ func (r Report) String() string {
 	}
 	fmt.Fprint(w, r.row())
 	fmt.Fprintf(w, "Level of formats\t%d\n", r.Level)
-	fmt.Fprintf(w, "Expected wrong deliveries\t%.2g a year, and %.2g of plain frames\n", r.WrongPerYear, r.PlainWrongPerYear)
+	fmt.Fprintf(w, "Expected wrong deliveries\t%s\n", r.describe())
 	for _, c := range r.Consumers {
 		fmt.Fprintf(w, "Consumer %s\t%s readings behind", report.Printable(c.Name), count(c.Lag))
 		if c.InDoubt > 0 {

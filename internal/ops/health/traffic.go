@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/trend"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	// So are this many from registered meters, however large the fleet: one a second, over a whole trend.
 	manyCount    = 600
 	stalledAfter = time.Minute
+	// stillSending outlasts the hold of a station's last damaged copies.
+	stillSending = 10 * time.Second
 	// leastTrend lets the stations begin their backlogs before a share of lost readings is believed.
 	leastTrend = 3 * time.Second
 )
@@ -34,10 +37,19 @@ var remedies = map[api.Reason]string{
 	api.Reason_REASON_UNCONFIRMED:     "Check those meters' keys and counters. If only a counter has jumped, the meter's next frame settles it.",
 }
 
+// backlog says what may still bring the readings that are missing.
+type backlog struct {
+	stations int
+	// inRepair says that a second pass has yet to search the damaged copies that they have sent.
+	inRepair bool
+}
+
 // trafficProblems are those of meters, stations and consumers, which sound nodes may well have.
-func trafficProblems(status *api.ClusterStatus, totals Totals, troubled []TroubledMeter, now time.Time) []Problem {
-	trends := longestTrends(status)
-	problems := slices.Concat(stationsSilent(status, now), stationsGone(status, now), metersSilent(totals), readingsMissed(trends, sendingBacklog(status, now)),
+func trafficProblems(status *api.ClusterStatus, r Report, now time.Time) []Problem {
+	trends, troubled := longestTrends(status), r.TroubledMeters
+	late := backlog{stations: sendingBacklog(status, now, stillSending)}
+	late.inRepair = r.SecondPass.Owed > 0 && sendingBacklog(status, now, trend.Window) > 0
+	problems := slices.Concat(stationsSilent(status, now), stationsGone(status, now), metersSilent(r.Totals, late), readingsMissed(trends, late),
 		metersTroubled(troubled), payloadsGarbled(status), consumersStalled(trends))
 	for i := range problems {
 		problems[i].State, problems[i].Traffic = Degraded, true
@@ -58,7 +70,7 @@ func longestTrends(status *api.ClusterStatus) map[uint32]*api.Trend {
 	return trends
 }
 
-func readingsMissed(trends map[uint32]*api.Trend, backlogs int) (problems []Problem) {
+func readingsMissed(trends map[uint32]*api.Trend, late backlog) (problems []Problem) {
 	var verdicts, delivered, lost uint64
 	var seconds float64
 	unrecoverable := map[api.Reason]uint64{}
@@ -72,13 +84,18 @@ func readingsMissed(trends map[uint32]*api.Trend, backlogs int) (problems []Prob
 		share := humanize.FtoaWithDigits(100*float64(part)/float64(max(whole, part)), 2)
 		return fmt.Sprintf("In the last %v, %s%% of %s (%s) %s.", inSeconds(seconds), share, things, count(part), fate)
 	}
+	damaged := unrecoverable[api.Reason_REASON_TOO_DAMAGED] + unrecoverable[api.Reason_REASON_NOISE]
 	switch {
 	case !large(lost, lost+delivered) || inSeconds(seconds) < leastTrend:
-	case backlogs > 0:
+	case late.stations > 0:
 		problems = append(problems, Problem{Kind: "backlog",
-			What: fmt.Sprintf("A backlog is catching up, from %s. %s", english.Plural(backlogs, "station", ""), tell(lost, lost+delivered, "readings", "have yet to come")),
+			What: fmt.Sprintf("A backlog is catching up, from %s. %s", english.Plural(late.stations, "station", ""), tell(lost, lost+delivered, "readings", "have yet to come")),
 			Risk: Safe, Data: "No loss is known yet: stations send their newest reports first, and then what they have kept.",
 			Do: "Wait. Whatever is missing once the stations have caught up is lost."})
+	case late.inRepair && !large(lost-min(lost, damaged), lost+delivered): // a damaged copy gives one reading at most
+		problems = append(problems, Problem{Kind: "backlog", What: "A backlog is being repaired. " + tell(lost, lost+delivered, "readings", "have yet to come"),
+			Risk: AtRisk, Data: "No loss is known yet: a second pass has still to search the backlog's damaged copies.",
+			Do: "Wait. Whatever is missing once no second pass is owed is lost."})
 	default:
 		problems = append(problems, Problem{Kind: "readings_lost", What: tell(lost, lost+delivered, "readings", "were lost"),
 			Risk: Losing, Data: "Readings are being lost, but for any that a station's spool still holds.",
@@ -88,7 +105,7 @@ func readingsMissed(trends map[uint32]*api.Trend, backlogs int) (problems []Prob
 		reports := unrecoverable[reason]
 		if large(reports, verdicts) || reason != api.Reason_REASON_UNKNOWN_METER && reports >= manyCount {
 			p := Problem{Kind: ReasonName(reason), What: tell(reports, verdicts, "reports", "gave no reading: "+ReasonName(reason)),
-				Risk: AtRisk, Data: "Readings are at risk: none of these is delivered. An intact frame waits for the right registration for up to 72 hours, and is then lost.",
+				Risk: AtRisk, Data: "Readings are at risk: none of these has been delivered yet. An intact frame waits for the right registration for up to 72 hours, and is then lost.",
 				Do: remedies[reason] + " `reweave tail --audit` shows the reports."}
 			if reason == api.Reason_REASON_COUNTER_RESET || reason == api.Reason_REASON_COUNTER_TOO_OLD {
 				p.Risk, p.Data = Losing, "Those meters' readings are being lost."
@@ -101,13 +118,17 @@ func readingsMissed(trends map[uint32]*api.Trend, backlogs int) (problems []Prob
 
 func large(part, whole uint64) bool { return part >= leastCount && part*troubleShare >= whole }
 
-func metersSilent(t Totals) []Problem {
+func metersSilent(t Totals, late backlog) []Problem {
 	if !large(t.Silent, t.Scheduled) {
 		return nil
 	}
+	risk := Losing
+	if late.stations > 0 || late.inRepair {
+		risk = AtRisk
+	}
 	return []Problem{{Kind: "meters_silent",
 		What: fmt.Sprintf("%s of the %s meters with an interval have missed their last two readings.", count(t.Silent), count(t.Scheduled)),
-		Risk: Losing, Data: "Readings are missing, unless stations still keep them or they wait for their meters' keys.",
+		Risk: risk, Data: "Readings are missing, unless stations still keep them or they wait for their meters' keys.",
 		Do: "`reweave stations list` shows which stations last heard them, and `reweave meters export --silent` lists them."}}
 }
 

@@ -60,32 +60,42 @@ func TestTrafficProblems(t *testing.T) {
 			s.Nodes[0].Stations = []*api.StationStatus{{Connected: true, LastReportUnixMs: now.UnixMilli(), LastBacklogUnixMs: now.Add(-ago).UnixMilli()}}
 		}
 	}
+	inRepair := func(ago time.Duration, damaged uint64) func(*api.ClusterStatus) {
+		return func(s *api.ClusterStatus) {
+			backlog(ago)(s)
+			s.Nodes[0].SecondPass = &api.SecondPassStatus{Owed: 1}
+			s.Nodes[1].Replicas[0].Trend.Unrecoverable = []uint64{api.Reason_REASON_TOO_DAMAGED: damaged}
+		}
+	}
 	for name, c := range map[string]struct {
 		change func(*api.ClusterStatus)
 		says   string
 	}{
-		"a fifth unknown":     {trend(unknown(200, 1000)), "20% of reports (200) gave no reading: unknown_meter"},
-		"a few wrong keys":    {trend(wrongKey), "0.06% of reports (12,000) gave no reading: bad_tag"},
-		"all fall silent":     {silent(20_000), "No station has reported for 1m0s.\n"},
-		"the cluster was off": {afterAnOutage(0), ""},
-		"silent before that":  {afterAnOutage(time.Minute), "No station has reported for 1m2s"},
-		"a backlog":           {backlog(time.Second), "A backlog is catching up, from 1 station"},
-		"it did not help":     {backlog(time.Minute), "88% of readings (880) were lost"},
-		"a quiet network":     {silent(100), ""},
-		"some neighbours":     {trend(unknown(50, 1000)), ""},
-		"too few to tell":     {trend(unknown(5, 6)), ""},
-		"lost readings":       {trend(&api.Trend{Delivered: 300, Lost: 100}), "25% of readings (100) were lost"},
-		"the usual loss":      {trend(&api.Trend{Delivered: 9600, Lost: 400}), ""},
-		"a dead forwarder":    {trend(&api.Trend{StalledS: map[string]float64{"ops/mqtt": 90}}), "ops/mqtt has left readings waiting for 1m30s"},
-		"a restarting one":    {trend(&api.Trend{StalledS: map[string]float64{"ops/mqtt": 9}}), ""},
-		"half are gone":       {stations(5, time.Hour), "5 of the last day's 10 stations"},
-		"one is gone":         {stations(9, time.Hour), ""},
-		"they are moving":     {stations(0, time.Second), ""},
-		"they left long ago":  {stations(5, 48*time.Hour), ""},
-		"one of two retired":  {stations(8, time.Hour, &api.Revocation{Identity: "station:0000000000000009", IssuedUpToUnix: now.Add(-time.Hour).Unix()}), ""},
-		"one was reissued":    {stations(8, time.Hour, &api.Revocation{Identity: "station:0000000000000009", IssuedUpToUnix: now.Add(-2 * time.Hour).Unix()}), "2 of the last day's 10 stations"},
-		"counters too low":    {trend(unconfirmed), "gave no reading: unconfirmed"},
-		"counters too high":   {trend(tooOld), "Those meters' readings are being lost"},
+		"a fifth unknown":       {trend(unknown(200, 1000)), "20% of reports (200) gave no reading: unknown_meter"},
+		"a few wrong keys":      {trend(wrongKey), "0.06% of reports (12,000) gave no reading: bad_tag"},
+		"all fall silent":       {silent(20_000), "No station has reported for 1m0s.\n"},
+		"the cluster was off":   {afterAnOutage(0), ""},
+		"silent before that":    {afterAnOutage(time.Minute), "No station has reported for 1m2s"},
+		"a backlog":             {backlog(time.Second), "A backlog is catching up, from 1 station"},
+		"it did not help":       {backlog(time.Minute), "88% of readings (880) were lost"},
+		"it is in repair":       {inRepair(time.Minute, 2000), "A backlog is being repaired"},
+		"too little to repair":  {inRepair(time.Minute, 100), "88% of readings (880) were lost"},
+		"a pass for other ends": {inRepair(time.Hour, 2000), "88% of readings (880) were lost"},
+		"a quiet network":       {silent(100), ""},
+		"some neighbours":       {trend(unknown(50, 1000)), ""},
+		"too few to tell":       {trend(unknown(5, 6)), ""},
+		"lost readings":         {trend(&api.Trend{Delivered: 300, Lost: 100}), "25% of readings (100) were lost"},
+		"the usual loss":        {trend(&api.Trend{Delivered: 9600, Lost: 400}), ""},
+		"a dead forwarder":      {trend(&api.Trend{StalledS: map[string]float64{"ops/mqtt": 90}}), "ops/mqtt has left readings waiting for 1m30s"},
+		"a restarting one":      {trend(&api.Trend{StalledS: map[string]float64{"ops/mqtt": 9}}), ""},
+		"half are gone":         {stations(5, time.Hour), "5 of the last day's 10 stations"},
+		"one is gone":           {stations(9, time.Hour), ""},
+		"they are moving":       {stations(0, time.Second), ""},
+		"they left long ago":    {stations(5, 48*time.Hour), ""},
+		"one of two retired":    {stations(8, time.Hour, &api.Revocation{Identity: "station:0000000000000009", IssuedUpToUnix: now.Add(-time.Hour).Unix()}), ""},
+		"one was reissued":      {stations(8, time.Hour, &api.Revocation{Identity: "station:0000000000000009", IssuedUpToUnix: now.Add(-2 * time.Hour).Unix()}), "2 of the last day's 10 stations"},
+		"counters too low":      {trend(unconfirmed), "gave no reading: unconfirmed"},
+		"counters too high":     {trend(tooOld), "Those meters' readings are being lost"},
 	} {
 		status := sound()
 		c.change(status)

@@ -157,6 +157,7 @@ func NewHistory(asked *api.MeterHistoryRequest, found *api.MeterHistory) History
 		unlisted[r] = true
 	}
 	returned := returnsAmong(readings)
+	failures, alsoHeard := setAsideDelivered(found.Failures, found.Readings)
 	for i, r := range readings {
 		// Between two unlisted readings there may be more.
 		if i > 0 && readings[i-1].Session == r.Session && (!unlisted[r] || !unlisted[readings[i-1]]) {
@@ -166,7 +167,7 @@ func NewHistory(asked *api.MeterHistoryRequest, found *api.MeterHistory) History
 		if unlisted[r] {
 			continue
 		}
-		h.addReading(r)
+		h.addReading(r, alsoHeard[r])
 		// A network server may have told of later counters.
 		if i == len(readings)-1 || readings[i+1].Session != r.Session {
 			h.addGap(sessions[r.Session], r, sessions[r.Session].GetNextFcnt(), r.TimeUnixMs, found.AsOfUnixMs)
@@ -176,7 +177,7 @@ func NewHistory(asked *api.MeterHistoryRequest, found *api.MeterHistory) History
 			}
 		}
 	}
-	for _, v := range found.Failures {
+	for _, v := range failures {
 		if v.TimeUnixMs < h.fromMs {
 			continue
 		}
@@ -244,7 +245,7 @@ func (h *History) addGap(s *api.SessionInfo, after *api.Reading, end uint32, sho
 	h.Events = append(h.Events, gap)
 }
 
-func (h *History) addReading(r *api.Reading) {
+func (h *History) addReading(r *api.Reading, alsoHeard []Heard) {
 	e := Event{Time: timeOf(r.TimeUnixMs), TimeUncertain: r.TimeUncertain, Kind: KindReading, Session: sessionName(r.Session), FCnt: &r.Fcnt, Outcome: "clean", Payload: r.Payload, NoAppSKey: r.NoAppSKey}
 	if e.Time.After(h.LastReading) {
 		h.LastReading = e.Time
@@ -258,6 +259,7 @@ func (h *History) addReading(r *api.Reading) {
 	for _, reception := range r.Receptions {
 		e.Heard = append(e.Heard, heard(reception.Station, reception.Report))
 	}
+	e.Heard = append(e.Heard, alsoHeard...)
 	h.Events, h.Delivered = append(h.Events, e), h.Delivered+1
 }
 

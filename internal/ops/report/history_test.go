@@ -62,3 +62,20 @@ func TestABacklogLeavesTheRestOfAPauseOverdue(t *testing.T) {
 		t.Errorf("want 8 overdue in\n%s", h)
 	}
 }
+
+func TestCopiesThatGaveAReadingLaterHaveNotFailed(t *testing.T) {
+	copyOf := func(station uint64, data string, reason api.Reason) *api.Verdict {
+		return &api.Verdict{TimeUnixMs: 1000, Station: station, Report: &api.Report{Frame: []byte(data)}, Reason: reason}
+	}
+	verdicts := []*api.Verdict{
+		copyOf(1, "kept", api.Reason_REASON_UNKNOWN_METER), copyOf(2, "kept", api.Reason_REASON_UNKNOWN_METER), copyOf(1, "kept", api.Reason_REASON_COUNTER_USED),
+		copyOf(1, "m?nded", api.Reason_REASON_NOISE), copyOf(3, "mended", api.Reason_REASON_BAD_TAG), copyOf(1, "other", api.Reason_REASON_BAD_TAG),
+	}
+	h := NewHistory(&api.MeterHistoryRequest{}, &api.MeterHistory{Complete: true, Failures: verdicts, Readings: []*api.Reading{
+		{TimeUnixMs: 1000, Receptions: []*api.Reception{{Station: 1, Report: verdicts[0].Report}}},
+		{TimeUnixMs: 1000, Fcnt: 1, RebuiltFrame: []byte("mended"), Receptions: []*api.Reception{{Station: 1, Report: verdicts[3].Report}}},
+	}})
+	if h.FailedCopies != 2 || h.Events[2].Outcome != "counter_used" || len(h.Events[0].Heard) != 2 || len(h.Events[1].Heard) != 2 {
+		t.Errorf("only the replay and the other frame have failed, and two stations heard each reading:\n%v", h)
+	}
+}

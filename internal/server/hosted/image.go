@@ -93,6 +93,7 @@ func (s *Shard) Load(r io.Reader) error {
 		func() error { return s.loadArchives(r, s.state) },
 		func() error { return s.ages.read(r) },
 		s.removeLeftovers, s.removeOldTables)
+	s.trend.Restart()
 	if err != nil {
 		s.state = s.newState()
 	}

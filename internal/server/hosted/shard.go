@@ -113,6 +113,7 @@ func (s *Shard) attach(state *shard.State) *shard.State {
 	shard.ChillInto(state, s.cold)
 	state.SetLearner(s.lessons)
 	state.SetArrivals(s.env.Arrivals)
+	shard.NoteSetbacksIn(state, &s.trend.Setbacks)
 	return state
 }
 

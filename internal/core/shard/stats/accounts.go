@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/core/trend"
 )
 
 var le = binary.LittleEndian
@@ -65,6 +66,8 @@ type Accounts struct {
 	Bequests Bequests
 	Overview Overview
 	Retries  Retries
+	// Setbacks may be nil.
+	Setbacks *trend.Setbacks
 
 	rescued, lost takenBack
 	retryAirtime  uint64 // µs

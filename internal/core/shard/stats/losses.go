@@ -159,6 +159,7 @@ func (as *Accounts) lose(r table.Row, from, to uint32, o origin) {
 	if to <= from {
 		return
 	}
+	as.Setbacks.Lost(as.lost.counted, m.ID(), from, to)
 	as.lost.counted += uint64(to - from)
 	as.enter(o, lostAt, uint64(to-from))
 	as.losses.push(m.ID(), from, to-1, o)
@@ -175,6 +176,7 @@ func (as *Accounts) takeLossBack(m record.Session, fcnt uint32, o origin) {
 		}
 	}
 	as.lost.back++
+	as.Setbacks.Found(m.ID(), fcnt, fcnt+1)
 	find := (*dailyTotals).find
 	if as.fourthLevel && scheduled { // a gap above a late reading is counted on that one's day
 		find = (*dailyTotals).nearest

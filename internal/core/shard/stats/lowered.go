@@ -30,6 +30,7 @@ func takeLossesBack(as *Accounts, r table.Row, last uint32, count uint64) {
 	} else if b := as.Schedule.of(r); b.isSet() {
 		o.station = as.Schedule.stationOf(b.station())
 	}
+	as.Setbacks.Found(m.ID(), last+1-uint32(count), last+1)
 	count = min(count, as.lost.counted-as.lost.back)
 	as.lost.back += count
 	as.types.takeBack(lostAt, uint64(o.deviceType), o.day, count)

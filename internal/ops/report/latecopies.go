@@ -1,0 +1,33 @@
+package report
+
+import (
+	"slices"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+)
+
+// setAsideDelivered returns the copies that gave no reading. A kept frame or a second pass gives one with no second verdict, so those
+// copies are known only by their bytes. A reading has just one copy of a kept frame, and the stations of the others are returned too.
+func setAsideDelivered(verdicts []*api.Verdict, readings []*api.Reading) (failures []*api.Verdict, alsoHeard map[*api.Reading][]Heard) {
+	byFrame := map[string]*api.Reading{}
+	for _, r := range readings {
+		byFrame[string(r.RebuiltFrame)] = r
+		for _, reception := range r.Receptions {
+			byFrame[string(reception.Report.GetFrame())] = r
+		}
+	}
+	delete(byFrame, "")
+	alsoHeard = map[*api.Reading][]Heard{}
+	for _, v := range verdicts {
+		r := byFrame[string(v.Report.GetFrame())]
+		switch {
+		case r == nil || v.Reason == api.Reason_REASON_COUNTER_USED || v.Reason == api.Reason_REASON_COUNTER_TOO_OLD: // as a replay gets
+			failures = append(failures, v)
+		case slices.ContainsFunc(r.Receptions, func(one *api.Reception) bool { return one.Station == v.Station }):
+		case !slices.ContainsFunc(alsoHeard[r], func(one Heard) bool { return one.Station == frame.EUI64(v.Station) }):
+			alsoHeard[r] = append(alsoHeard[r], heard(v.Station, v.Report))
+		}
+	}
+	return failures, alsoHeard
+}
