@@ -339,6 +339,7 @@ type Span struct {
 	To    uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
 	// In Consumer.unconfirmed: how many of them were jumped over, and name no reading.
 	// In a sparse span: how many of them, at least, it leaves out.
+	// In any other span in doubt: how many of them are not, since it joins several. See ConsumerRequest.within.
 	Gap uint64 `protobuf:"varint,4,opt,name=gap,proto3" json:"gap,omitempty"`
 	// It names only those of its readings that have in_doubt set. Keep this flag for Replay, which gives
 	// the others as erased, and for Settle, which takes such a span off the list only with it.
@@ -639,8 +640,10 @@ type ReadingBatch struct {
 	History uint64 `protobuf:"fixed64,60,opt,name=history,proto3" json:"history,omitempty"`
 	// The same for earlier_cursor.
 	EarlierHistory uint64 `protobuf:"fixed64,61,opt,name=earlier_history,json=earlierHistory,proto3" json:"earlier_history,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With in_doubt, from format level 7 on: those from this offset on may never have been tried. See DoubtRequest.
+	Tried         *uint64 `protobuf:"varint,70,opt,name=tried,proto3,oneof" json:"tried,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadingBatch) Reset() {
@@ -753,6 +756,13 @@ func (x *ReadingBatch) GetHistory() uint64 {
 func (x *ReadingBatch) GetEarlierHistory() uint64 {
 	if x != nil {
 		return x.EarlierHistory
+	}
+	return 0
+}
+
+func (x *ReadingBatch) GetTried() uint64 {
+	if x != nil && x.Tried != nil {
+		return *x.Tried
 	}
 	return 0
 }
@@ -1756,7 +1766,10 @@ type ConsumerRequest struct {
 	// this, it fails with FAILED_PRECONDITION once it would miss readings that came after such an event.
 	AcceptMissed bool `protobuf:"varint,80,opt,name=accept_missed,json=acceptMissed,proto3" json:"accept_missed,omitempty"`
 	// For GetConsumer with partial: answer as soon as one shard knows the name, and leave out the rest.
-	AnyShard      bool `protobuf:"varint,90,opt,name=any_shard,json=anyShard,proto3" json:"any_shard,omitempty"`
+	AnyShard bool `protobuf:"varint,90,opt,name=any_shard,json=anyShard,proto3" json:"any_shard,omitempty"`
+	// For GetConsumer, from format level 7 on. The answer then has only in_doubt: the first 4,000 spans that this one
+	// stands for, with none joined. Ask again from the end of the last, until there is none.
+	Within        *Span `protobuf:"bytes,70,opt,name=within,proto3" json:"within,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1824,6 +1837,13 @@ func (x *ConsumerRequest) GetAnyShard() bool {
 		return x.AnyShard
 	}
 	return false
+}
+
+func (x *ConsumerRequest) GetWithin() *Span {
+	if x != nil {
+		return x.Within
+	}
+	return nil
 }
 
 type Consumer struct {
@@ -2419,10 +2439,12 @@ func (*ReleaseResponse) Descriptor() ([]byte, []int) {
 }
 
 type DoubtRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Holder        uint64                 `protobuf:"fixed64,2,opt,name=holder,proto3" json:"holder,omitempty"`
-	Cursor        *Cursor                `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Holder uint64                 `protobuf:"fixed64,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	Cursor *Cursor                `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The holder has tried all the shard's readings before this offset, and is done with them. It never falls, and is kept from format level 7 on.
+	Tried         uint64 `protobuf:"varint,4,opt,name=tried,proto3" json:"tried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2476,6 +2498,13 @@ func (x *DoubtRequest) GetCursor() *Cursor {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *DoubtRequest) GetTried() uint64 {
+	if x != nil {
+		return x.Tried
+	}
+	return 0
 }
 
 type DoubtResponse struct {
@@ -2543,7 +2572,9 @@ type Forwarder struct {
 	// The challenges that it had heard before it began the look that gave its problem.
 	FailedChallenges []uint64 `protobuf:"fixed64,13,rep,packed,name=failed_challenges,json=failedChallenges,proto3" json:"failed_challenges,omitempty"`
 	// A standby is about to take over. The forwarders of its shards with holder numbers up to this are to stop, and give back what they hold.
-	Relieves      uint64 `protobuf:"fixed64,14,opt,name=relieves,proto3" json:"relieves,omitempty"`
+	Relieves uint64 `protobuf:"fixed64,14,opt,name=relieves,proto3" json:"relieves,omitempty"`
+	// Set while it forwards to a network server. Nodes pass it on to the stations.
+	Forwarding    Forwarding `protobuf:"varint,15,opt,name=forwarding,proto3,enum=reweave.v1.Forwarding" json:"forwarding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2676,6 +2707,13 @@ func (x *Forwarder) GetRelieves() uint64 {
 	return 0
 }
 
+func (x *Forwarder) GetForwarding() Forwarding {
+	if x != nil {
+		return x.Forwarding
+	}
+	return Forwarding_FORWARDING_NONE
+}
+
 type Forwarders struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Others        []*Forwarder           `protobuf:"bytes,1,rep,name=others,proto3" json:"others,omitempty"`
@@ -2755,7 +2793,7 @@ const file_feed_proto_rawDesc = "" +
 	"\tSelection\x12\x19\n" +
 	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\x12\"\n" +
 	"\rsince_unix_ms\x18\x02 \x01(\x03R\vsinceUnixMs\x12\"\n" +
-	"\runtil_unix_ms\x18\x03 \x01(\x03R\vuntilUnixMs\"\xa6\x03\n" +
+	"\runtil_unix_ms\x18\x03 \x01(\x03R\vuntilUnixMs\"\xcb\x03\n" +
 	"\fReadingBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
 	"\breadings\x18\x02 \x03(\v2\x13.reweave.v1.ReadingR\breadings\x12\x1f\n" +
@@ -2771,8 +2809,10 @@ const file_feed_proto_rawDesc = "" +
 	"\x0eearlier_cursor\x18\n" +
 	" \x01(\x04H\x00R\rearlierCursor\x88\x01\x01\x12\x18\n" +
 	"\ahistory\x18< \x01(\x06R\ahistory\x12'\n" +
-	"\x0fearlier_history\x18= \x01(\x06R\x0eearlierHistoryB\x11\n" +
-	"\x0f_earlier_cursor\"\xe8\x06\n" +
+	"\x0fearlier_history\x18= \x01(\x06R\x0eearlierHistory\x12\x19\n" +
+	"\x05tried\x18F \x01(\x04H\x01R\x05tried\x88\x01\x01B\x11\n" +
+	"\x0f_earlier_cursorB\b\n" +
+	"\x06_tried\"\xe8\x06\n" +
 	"\aReading\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x17\n" +
 	"\adev_eui\x18\x02 \x01(\x06R\x06devEui\x12\x19\n" +
@@ -2865,13 +2905,14 @@ const file_feed_proto_rawDesc = "" +
 	"\x04fcnt\x18\x02 \x01(\rR\x04fcnt\"\x1a\n" +
 	"\x18GetConsumerTicketRequest\"(\n" +
 	"\x0eConsumerTicket\x12\x16\n" +
-	"\x06ticket\x18\x01 \x01(\fR\x06ticket\"\x99\x01\n" +
+	"\x06ticket\x18\x01 \x01(\fR\x06ticket\"\xc3\x01\n" +
 	"\x0fConsumerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\bR\apartial\x12\x16\n" +
 	"\x06ticket\x18\x03 \x01(\fR\x06ticket\x12#\n" +
 	"\raccept_missed\x18P \x01(\bR\facceptMissed\x12\x1b\n" +
-	"\tany_shard\x18Z \x01(\bR\banyShard\"\xd0\x02\n" +
+	"\tany_shard\x18Z \x01(\bR\banyShard\x12(\n" +
+	"\x06within\x18F \x01(\v2\x10.reweave.v1.SpanR\x06within\"\xd0\x02\n" +
 	"\bConsumer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x122\n" +
 	"\vunconfirmed\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\vunconfirmed\x12+\n" +
@@ -2913,12 +2954,13 @@ const file_feed_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12,\n" +
 	"\acursors\x18\x03 \x03(\v2\x12.reweave.v1.CursorR\acursors\"\x11\n" +
-	"\x0fReleaseResponse\"f\n" +
+	"\x0fReleaseResponse\"|\n" +
 	"\fDoubtRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12*\n" +
-	"\x06cursor\x18\x03 \x01(\v2\x12.reweave.v1.CursorR\x06cursor\"\x0f\n" +
-	"\rDoubtResponse\"\x90\x03\n" +
+	"\x06cursor\x18\x03 \x01(\v2\x12.reweave.v1.CursorR\x06cursor\x12\x14\n" +
+	"\x05tried\x18\x04 \x01(\x04R\x05tried\"\x0f\n" +
+	"\rDoubtResponse\"\xc8\x03\n" +
 	"\tForwarder\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +
@@ -2937,7 +2979,10 @@ const file_feed_proto_rawDesc = "" +
 	"sole_login\x18\v \x01(\bR\tsoleLogin\x12\x1c\n" +
 	"\tchallenge\x18\f \x01(\x06R\tchallenge\x12+\n" +
 	"\x11failed_challenges\x18\r \x03(\x06R\x10failedChallenges\x12\x1a\n" +
-	"\brelieves\x18\x0e \x01(\x06R\brelieves\";\n" +
+	"\brelieves\x18\x0e \x01(\x06R\brelieves\x126\n" +
+	"\n" +
+	"forwarding\x18\x0f \x01(\x0e2\x16.reweave.v1.ForwardingR\n" +
+	"forwarding\";\n" +
 	"\n" +
 	"Forwarders\x12-\n" +
 	"\x06others\x18\x01 \x03(\v2\x15.reweave.v1.ForwarderR\x06others*\x81\x01\n" +
@@ -3041,7 +3086,8 @@ var file_feed_proto_goTypes = []any{
 	(*Forwarders)(nil),               // 34: reweave.v1.Forwarders
 	(*Report)(nil),                   // 35: reweave.v1.Report
 	(*Forgotten)(nil),                // 36: reweave.v1.Forgotten
-	(*Topology)(nil),                 // 37: reweave.v1.Topology
+	(Forwarding)(0),                  // 37: reweave.v1.Forwarding
+	(*Topology)(nil),                 // 38: reweave.v1.Topology
 }
 var file_feed_proto_depIdxs = []int32{
 	4,  // 0: reweave.v1.ReadRequest.cursors:type_name -> reweave.v1.Cursor
@@ -3058,55 +3104,57 @@ var file_feed_proto_depIdxs = []int32{
 	2,  // 11: reweave.v1.Verdict.reason:type_name -> reweave.v1.Reason
 	18, // 12: reweave.v1.FindCopiesRequest.readings:type_name -> reweave.v1.ReadingName
 	13, // 13: reweave.v1.FindCopiesResponse.verdicts:type_name -> reweave.v1.Verdict
-	5,  // 14: reweave.v1.Consumer.unconfirmed:type_name -> reweave.v1.Span
-	5,  // 15: reweave.v1.Consumer.in_doubt:type_name -> reweave.v1.Span
-	5,  // 16: reweave.v1.Consumer.outstanding:type_name -> reweave.v1.Span
-	36, // 17: reweave.v1.Consumer.forgotten:type_name -> reweave.v1.Forgotten
-	4,  // 18: reweave.v1.ConfirmRequest.cursors:type_name -> reweave.v1.Cursor
-	4,  // 19: reweave.v1.ConfirmRequest.began:type_name -> reweave.v1.Cursor
-	4,  // 20: reweave.v1.SubscribeRequest.resume:type_name -> reweave.v1.Cursor
-	5,  // 21: reweave.v1.ReplayRequest.span:type_name -> reweave.v1.Span
-	5,  // 22: reweave.v1.SettleRequest.spans:type_name -> reweave.v1.Span
-	4,  // 23: reweave.v1.ReleaseRequest.cursors:type_name -> reweave.v1.Cursor
-	4,  // 24: reweave.v1.DoubtRequest.cursor:type_name -> reweave.v1.Cursor
-	33, // 25: reweave.v1.Forwarders.others:type_name -> reweave.v1.Forwarder
-	3,  // 26: reweave.v1.Feed.GetTopology:input_type -> reweave.v1.GetTopologyRequest
-	6,  // 27: reweave.v1.Feed.ReadReadings:input_type -> reweave.v1.ReadRequest
-	6,  // 28: reweave.v1.Feed.ReadVerdicts:input_type -> reweave.v1.ReadRequest
-	14, // 29: reweave.v1.Feed.FindCopies:input_type -> reweave.v1.FindCopiesRequest
-	16, // 30: reweave.v1.Feed.FindReadable:input_type -> reweave.v1.FindReadableRequest
-	19, // 31: reweave.v1.Feed.GetConsumerTicket:input_type -> reweave.v1.GetConsumerTicketRequest
-	21, // 32: reweave.v1.Feed.Register:input_type -> reweave.v1.ConsumerRequest
-	21, // 33: reweave.v1.Feed.Unregister:input_type -> reweave.v1.ConsumerRequest
-	21, // 34: reweave.v1.Feed.GetConsumer:input_type -> reweave.v1.ConsumerRequest
-	23, // 35: reweave.v1.Feed.Confirm:input_type -> reweave.v1.ConfirmRequest
-	25, // 36: reweave.v1.Feed.Subscribe:input_type -> reweave.v1.SubscribeRequest
-	26, // 37: reweave.v1.Feed.Replay:input_type -> reweave.v1.ReplayRequest
-	27, // 38: reweave.v1.Feed.Settle:input_type -> reweave.v1.SettleRequest
-	29, // 39: reweave.v1.Feed.Release:input_type -> reweave.v1.ReleaseRequest
-	31, // 40: reweave.v1.Feed.Doubt:input_type -> reweave.v1.DoubtRequest
-	33, // 41: reweave.v1.Feed.Attend:input_type -> reweave.v1.Forwarder
-	37, // 42: reweave.v1.Feed.GetTopology:output_type -> reweave.v1.Topology
-	8,  // 43: reweave.v1.Feed.ReadReadings:output_type -> reweave.v1.ReadingBatch
-	12, // 44: reweave.v1.Feed.ReadVerdicts:output_type -> reweave.v1.VerdictBatch
-	15, // 45: reweave.v1.Feed.FindCopies:output_type -> reweave.v1.FindCopiesResponse
-	17, // 46: reweave.v1.Feed.FindReadable:output_type -> reweave.v1.FindReadableResponse
-	20, // 47: reweave.v1.Feed.GetConsumerTicket:output_type -> reweave.v1.ConsumerTicket
-	22, // 48: reweave.v1.Feed.Register:output_type -> reweave.v1.Consumer
-	22, // 49: reweave.v1.Feed.Unregister:output_type -> reweave.v1.Consumer
-	22, // 50: reweave.v1.Feed.GetConsumer:output_type -> reweave.v1.Consumer
-	24, // 51: reweave.v1.Feed.Confirm:output_type -> reweave.v1.ConfirmResponse
-	8,  // 52: reweave.v1.Feed.Subscribe:output_type -> reweave.v1.ReadingBatch
-	8,  // 53: reweave.v1.Feed.Replay:output_type -> reweave.v1.ReadingBatch
-	28, // 54: reweave.v1.Feed.Settle:output_type -> reweave.v1.SettleResponse
-	30, // 55: reweave.v1.Feed.Release:output_type -> reweave.v1.ReleaseResponse
-	32, // 56: reweave.v1.Feed.Doubt:output_type -> reweave.v1.DoubtResponse
-	34, // 57: reweave.v1.Feed.Attend:output_type -> reweave.v1.Forwarders
-	42, // [42:58] is the sub-list for method output_type
-	26, // [26:42] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	5,  // 14: reweave.v1.ConsumerRequest.within:type_name -> reweave.v1.Span
+	5,  // 15: reweave.v1.Consumer.unconfirmed:type_name -> reweave.v1.Span
+	5,  // 16: reweave.v1.Consumer.in_doubt:type_name -> reweave.v1.Span
+	5,  // 17: reweave.v1.Consumer.outstanding:type_name -> reweave.v1.Span
+	36, // 18: reweave.v1.Consumer.forgotten:type_name -> reweave.v1.Forgotten
+	4,  // 19: reweave.v1.ConfirmRequest.cursors:type_name -> reweave.v1.Cursor
+	4,  // 20: reweave.v1.ConfirmRequest.began:type_name -> reweave.v1.Cursor
+	4,  // 21: reweave.v1.SubscribeRequest.resume:type_name -> reweave.v1.Cursor
+	5,  // 22: reweave.v1.ReplayRequest.span:type_name -> reweave.v1.Span
+	5,  // 23: reweave.v1.SettleRequest.spans:type_name -> reweave.v1.Span
+	4,  // 24: reweave.v1.ReleaseRequest.cursors:type_name -> reweave.v1.Cursor
+	4,  // 25: reweave.v1.DoubtRequest.cursor:type_name -> reweave.v1.Cursor
+	37, // 26: reweave.v1.Forwarder.forwarding:type_name -> reweave.v1.Forwarding
+	33, // 27: reweave.v1.Forwarders.others:type_name -> reweave.v1.Forwarder
+	3,  // 28: reweave.v1.Feed.GetTopology:input_type -> reweave.v1.GetTopologyRequest
+	6,  // 29: reweave.v1.Feed.ReadReadings:input_type -> reweave.v1.ReadRequest
+	6,  // 30: reweave.v1.Feed.ReadVerdicts:input_type -> reweave.v1.ReadRequest
+	14, // 31: reweave.v1.Feed.FindCopies:input_type -> reweave.v1.FindCopiesRequest
+	16, // 32: reweave.v1.Feed.FindReadable:input_type -> reweave.v1.FindReadableRequest
+	19, // 33: reweave.v1.Feed.GetConsumerTicket:input_type -> reweave.v1.GetConsumerTicketRequest
+	21, // 34: reweave.v1.Feed.Register:input_type -> reweave.v1.ConsumerRequest
+	21, // 35: reweave.v1.Feed.Unregister:input_type -> reweave.v1.ConsumerRequest
+	21, // 36: reweave.v1.Feed.GetConsumer:input_type -> reweave.v1.ConsumerRequest
+	23, // 37: reweave.v1.Feed.Confirm:input_type -> reweave.v1.ConfirmRequest
+	25, // 38: reweave.v1.Feed.Subscribe:input_type -> reweave.v1.SubscribeRequest
+	26, // 39: reweave.v1.Feed.Replay:input_type -> reweave.v1.ReplayRequest
+	27, // 40: reweave.v1.Feed.Settle:input_type -> reweave.v1.SettleRequest
+	29, // 41: reweave.v1.Feed.Release:input_type -> reweave.v1.ReleaseRequest
+	31, // 42: reweave.v1.Feed.Doubt:input_type -> reweave.v1.DoubtRequest
+	33, // 43: reweave.v1.Feed.Attend:input_type -> reweave.v1.Forwarder
+	38, // 44: reweave.v1.Feed.GetTopology:output_type -> reweave.v1.Topology
+	8,  // 45: reweave.v1.Feed.ReadReadings:output_type -> reweave.v1.ReadingBatch
+	12, // 46: reweave.v1.Feed.ReadVerdicts:output_type -> reweave.v1.VerdictBatch
+	15, // 47: reweave.v1.Feed.FindCopies:output_type -> reweave.v1.FindCopiesResponse
+	17, // 48: reweave.v1.Feed.FindReadable:output_type -> reweave.v1.FindReadableResponse
+	20, // 49: reweave.v1.Feed.GetConsumerTicket:output_type -> reweave.v1.ConsumerTicket
+	22, // 50: reweave.v1.Feed.Register:output_type -> reweave.v1.Consumer
+	22, // 51: reweave.v1.Feed.Unregister:output_type -> reweave.v1.Consumer
+	22, // 52: reweave.v1.Feed.GetConsumer:output_type -> reweave.v1.Consumer
+	24, // 53: reweave.v1.Feed.Confirm:output_type -> reweave.v1.ConfirmResponse
+	8,  // 54: reweave.v1.Feed.Subscribe:output_type -> reweave.v1.ReadingBatch
+	8,  // 55: reweave.v1.Feed.Replay:output_type -> reweave.v1.ReadingBatch
+	28, // 56: reweave.v1.Feed.Settle:output_type -> reweave.v1.SettleResponse
+	30, // 57: reweave.v1.Feed.Release:output_type -> reweave.v1.ReleaseResponse
+	32, // 58: reweave.v1.Feed.Doubt:output_type -> reweave.v1.DoubtResponse
+	34, // 59: reweave.v1.Feed.Attend:output_type -> reweave.v1.Forwarders
+	44, // [44:60] is the sub-list for method output_type
+	28, // [28:44] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }

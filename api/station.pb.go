@@ -21,6 +21,116 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Relay is what became of a frame on its direct way from the station to the network server.
+type Relay int32
+
+const (
+	// The station has no network server, or its agent is of release 0.7 or earlier.
+	Relay_RELAY_UNSPECIFIED Relay = 0
+	// The server acknowledged it while it was fresh.
+	Relay_RELAY_ANSWERED Relay = 1
+	// The server did not, or the station kept it back behind its meter's earlier frames. A forwarder is to send it.
+	Relay_RELAY_OWED Relay = 2
+)
+
+// Enum value maps for Relay.
+var (
+	Relay_name = map[int32]string{
+		0: "RELAY_UNSPECIFIED",
+		1: "RELAY_ANSWERED",
+		2: "RELAY_OWED",
+	}
+	Relay_value = map[string]int32{
+		"RELAY_UNSPECIFIED": 0,
+		"RELAY_ANSWERED":    1,
+		"RELAY_OWED":        2,
+	}
+)
+
+func (x Relay) Enum() *Relay {
+	p := new(Relay)
+	*p = x
+	return p
+}
+
+func (x Relay) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Relay) Descriptor() protoreflect.EnumDescriptor {
+	return file_station_proto_enumTypes[0].Descriptor()
+}
+
+func (Relay) Type() protoreflect.EnumType {
+	return &file_station_proto_enumTypes[0]
+}
+
+func (x Relay) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Relay.Descriptor instead.
+func (Relay) EnumDescriptor() ([]byte, []int) {
+	return file_station_proto_rawDescGZIP(), []int{0}
+}
+
+// Forwarding is how a forwarder to a network server stands. Of several, the highest counts.
+type Forwarding int32
+
+const (
+	// No such forwarder is at work.
+	Forwarding_FORWARDING_NONE Forwarding = 0
+	// It sends each frame as it comes.
+	Forwarding_FORWARDING_CURRENT Forwarding = 1
+	// The server does not answer it.
+	Forwarding_FORWARDING_WAITING Forwarding = 2
+	// The server answers, and has yet to get some late frames. A meter's next frame would make it drop those.
+	Forwarding_FORWARDING_BEHIND Forwarding = 3
+)
+
+// Enum value maps for Forwarding.
+var (
+	Forwarding_name = map[int32]string{
+		0: "FORWARDING_NONE",
+		1: "FORWARDING_CURRENT",
+		2: "FORWARDING_WAITING",
+		3: "FORWARDING_BEHIND",
+	}
+	Forwarding_value = map[string]int32{
+		"FORWARDING_NONE":    0,
+		"FORWARDING_CURRENT": 1,
+		"FORWARDING_WAITING": 2,
+		"FORWARDING_BEHIND":  3,
+	}
+)
+
+func (x Forwarding) Enum() *Forwarding {
+	p := new(Forwarding)
+	*p = x
+	return p
+}
+
+func (x Forwarding) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Forwarding) Descriptor() protoreflect.EnumDescriptor {
+	return file_station_proto_enumTypes[1].Descriptor()
+}
+
+func (Forwarding) Type() protoreflect.EnumType {
+	return &file_station_proto_enumTypes[1]
+}
+
+func (x Forwarding) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Forwarding.Descriptor instead.
+func (Forwarding) EnumDescriptor() ([]byte, []int) {
+	return file_station_proto_rawDescGZIP(), []int{1}
+}
+
 type RadioCRC int32
 
 const (
@@ -54,11 +164,11 @@ func (x RadioCRC) String() string {
 }
 
 func (RadioCRC) Descriptor() protoreflect.EnumDescriptor {
-	return file_station_proto_enumTypes[0].Descriptor()
+	return file_station_proto_enumTypes[2].Descriptor()
 }
 
 func (RadioCRC) Type() protoreflect.EnumType {
-	return &file_station_proto_enumTypes[0]
+	return &file_station_proto_enumTypes[2]
 }
 
 func (x RadioCRC) Number() protoreflect.EnumNumber {
@@ -67,7 +177,7 @@ func (x RadioCRC) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RadioCRC.Descriptor instead.
 func (RadioCRC) EnumDescriptor() ([]byte, []int) {
-	return file_station_proto_rawDescGZIP(), []int{0}
+	return file_station_proto_rawDescGZIP(), []int{2}
 }
 
 type RefusalReason int32
@@ -125,11 +235,11 @@ func (x RefusalReason) String() string {
 }
 
 func (RefusalReason) Descriptor() protoreflect.EnumDescriptor {
-	return file_station_proto_enumTypes[1].Descriptor()
+	return file_station_proto_enumTypes[3].Descriptor()
 }
 
 func (RefusalReason) Type() protoreflect.EnumType {
-	return &file_station_proto_enumTypes[1]
+	return &file_station_proto_enumTypes[3]
 }
 
 func (x RefusalReason) Number() protoreflect.EnumNumber {
@@ -138,7 +248,7 @@ func (x RefusalReason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RefusalReason.Descriptor instead.
 func (RefusalReason) EnumDescriptor() ([]byte, []int) {
-	return file_station_proto_rawDescGZIP(), []int{1}
+	return file_station_proto_rawDescGZIP(), []int{3}
 }
 
 // ReportBatch holds at most 1,024 reports in at most 512 KiB.
@@ -716,7 +826,9 @@ type Radio struct {
 	// modu, datr and codr unless they are the report's data_rate at 4/5.
 	Other string `protobuf:"bytes,11,opt,name=other,proto3" json:"other,omitempty"`
 	// The 16 bits that the radio received as the frame's CRC, whether or not they fit the frame.
-	Crc           *uint32 `protobuf:"varint,12,opt,name=crc,proto3,oneof" json:"crc,omitempty"`
+	Crc *uint32 `protobuf:"varint,12,opt,name=crc,proto3,oneof" json:"crc,omitempty"`
+	// For a frame with a good CRC. Nodes only store it.
+	Relay         Relay `protobuf:"varint,14,opt,name=relay,proto3,enum=reweave.v1.Relay" json:"relay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -835,6 +947,13 @@ func (x *Radio) GetCrc() uint32 {
 	return 0
 }
 
+func (x *Radio) GetRelay() Relay {
+	if x != nil {
+		return x.Relay
+	}
+	return Relay_RELAY_UNSPECIFIED
+}
+
 // Receipt answers reports. While any is unanswered, a node sends a Receipt,
 // empty if need be, at least every 400 ms: longer silence means it has failed.
 type Receipt struct {
@@ -876,7 +995,9 @@ type Receipt struct {
 	ClockS uint32 `protobuf:"varint,31,opt,name=clock_s,json=clockS,proto3" json:"clock_s,omitempty"`
 	// In the first receipt: those of the servers that are in this node's zone, and so may fail with it.
 	// A station should look for its next node among the others first.
-	SameZone      []string `protobuf:"bytes,20,rep,name=same_zone,json=sameZone,proto3" json:"same_zone,omitempty"`
+	SameZone []string `protobuf:"bytes,20,rep,name=same_zone,json=sameZone,proto3" json:"same_zone,omitempty"`
+	// In every receipt but the first. One is sent when it changes.
+	Forwarding    Forwarding `protobuf:"varint,40,opt,name=forwarding,proto3,enum=reweave.v1.Forwarding" json:"forwarding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1021,6 +1142,13 @@ func (x *Receipt) GetSameZone() []string {
 		return x.SameZone
 	}
 	return nil
+}
+
+func (x *Receipt) GetForwarding() Forwarding {
+	if x != nil {
+		return x.Forwarding
+	}
+	return Forwarding_FORWARDING_NONE
 }
 
 type Peers struct {
@@ -1193,7 +1321,7 @@ const file_station_proto_rawDesc = "" +
 	"\x0esnr_quarter_db\x18\b \x01(\x11R\fsnrQuarterDb\x12\x12\n" +
 	"\x04tmst\x18\t \x01(\aR\x04tmst\x12\x14\n" +
 	"\x05radio\x18\n" +
-	" \x01(\fR\x05radio\"\xe8\x02\n" +
+	" \x01(\fR\x05radio\"\x91\x03\n" +
 	"\x05Radio\x12\x12\n" +
 	"\x04chan\x18\x01 \x01(\rR\x04chan\x12\x12\n" +
 	"\x04rfch\x18\x02 \x01(\rR\x04rfch\x12\x15\n" +
@@ -1207,14 +1335,15 @@ const file_station_proto_rawDesc = "" +
 	"\x04jver\x18\n" +
 	" \x01(\rH\x05R\x04jver\x88\x01\x01\x12\x14\n" +
 	"\x05other\x18\v \x01(\tR\x05other\x12\x15\n" +
-	"\x03crc\x18\f \x01(\rH\x06R\x03crc\x88\x01\x01B\x06\n" +
+	"\x03crc\x18\f \x01(\rH\x06R\x03crc\x88\x01\x01\x12'\n" +
+	"\x05relay\x18\x0e \x01(\x0e2\x11.reweave.v1.RelayR\x05relayB\x06\n" +
 	"\x04_midB\b\n" +
 	"\x06_rssisB\a\n" +
 	"\x05_foffB\a\n" +
 	"\x05_tmmsB\b\n" +
 	"\x06_ftimeB\a\n" +
 	"\x05_jverB\x06\n" +
-	"\x04_crcJ\x04\b\r\x10\x0e\"\x99\x04\n" +
+	"\x04_crcJ\x04\b\r\x10\x0e\"\xd1\x04\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05acked\x18\x01 \x03(\x04R\x05acked\x12-\n" +
 	"\arefused\x18\x02 \x03(\v2\x13.reweave.v1.RefusalR\arefused\x12\x12\n" +
@@ -1234,14 +1363,28 @@ const file_station_proto_rawDesc = "" +
 	"\x04turn\x18\r \x01(\v2\x10.reweave.v1.TurnR\x04turn\x12*\n" +
 	"\x06recall\x18\x1e \x01(\v2\x12.reweave.v1.RecallR\x06recall\x12\x17\n" +
 	"\aclock_s\x18\x1f \x01(\rR\x06clockS\x12\x1b\n" +
-	"\tsame_zone\x18\x14 \x03(\tR\bsameZone\"\x1b\n" +
+	"\tsame_zone\x18\x14 \x03(\tR\bsameZone\x126\n" +
+	"\n" +
+	"forwarding\x18( \x01(\x0e2\x16.reweave.v1.ForwardingR\n" +
+	"forwarding\"\x1b\n" +
 	"\x05Peers\x12\x12\n" +
 	"\x04lost\x18\x01 \x03(\rR\x04lost\"\x8c\x01\n" +
 	"\aRefusal\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x121\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.reweave.v1.RefusalReasonR\x06reason\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail*G\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail*B\n" +
+	"\x05Relay\x12\x15\n" +
+	"\x11RELAY_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eRELAY_ANSWERED\x10\x01\x12\x0e\n" +
+	"\n" +
+	"RELAY_OWED\x10\x02*h\n" +
+	"\n" +
+	"Forwarding\x12\x13\n" +
+	"\x0fFORWARDING_NONE\x10\x00\x12\x16\n" +
+	"\x12FORWARDING_CURRENT\x10\x01\x12\x16\n" +
+	"\x12FORWARDING_WAITING\x10\x02\x12\x15\n" +
+	"\x11FORWARDING_BEHIND\x10\x03*G\n" +
 	"\bRadioCRC\x12\x14\n" +
 	"\x10RADIO_CRC_ABSENT\x10\x00\x12\x12\n" +
 	"\x0eRADIO_CRC_GOOD\x10\x01\x12\x11\n" +
@@ -1270,45 +1413,49 @@ func file_station_proto_rawDescGZIP() []byte {
 	return file_station_proto_rawDescData
 }
 
-var file_station_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_station_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_station_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_station_proto_goTypes = []any{
-	(RadioCRC)(0),       // 0: reweave.v1.RadioCRC
-	(RefusalReason)(0),  // 1: reweave.v1.RefusalReason
-	(*ReportBatch)(nil), // 2: reweave.v1.ReportBatch
-	(*Backlog)(nil),     // 3: reweave.v1.Backlog
-	(*Turn)(nil),        // 4: reweave.v1.Turn
-	(*Spool)(nil),       // 5: reweave.v1.Spool
-	(*Position)(nil),    // 6: reweave.v1.Position
-	(*Report)(nil),      // 7: reweave.v1.Report
-	(*Radio)(nil),       // 8: reweave.v1.Radio
-	(*Receipt)(nil),     // 9: reweave.v1.Receipt
-	(*Peers)(nil),       // 10: reweave.v1.Peers
-	(*Refusal)(nil),     // 11: reweave.v1.Refusal
-	(*Resending)(nil),   // 12: reweave.v1.Resending
-	(*Revocation)(nil),  // 13: reweave.v1.Revocation
-	(*Recall)(nil),      // 14: reweave.v1.Recall
+	(Relay)(0),          // 0: reweave.v1.Relay
+	(Forwarding)(0),     // 1: reweave.v1.Forwarding
+	(RadioCRC)(0),       // 2: reweave.v1.RadioCRC
+	(RefusalReason)(0),  // 3: reweave.v1.RefusalReason
+	(*ReportBatch)(nil), // 4: reweave.v1.ReportBatch
+	(*Backlog)(nil),     // 5: reweave.v1.Backlog
+	(*Turn)(nil),        // 6: reweave.v1.Turn
+	(*Spool)(nil),       // 7: reweave.v1.Spool
+	(*Position)(nil),    // 8: reweave.v1.Position
+	(*Report)(nil),      // 9: reweave.v1.Report
+	(*Radio)(nil),       // 10: reweave.v1.Radio
+	(*Receipt)(nil),     // 11: reweave.v1.Receipt
+	(*Peers)(nil),       // 12: reweave.v1.Peers
+	(*Refusal)(nil),     // 13: reweave.v1.Refusal
+	(*Resending)(nil),   // 14: reweave.v1.Resending
+	(*Revocation)(nil),  // 15: reweave.v1.Revocation
+	(*Recall)(nil),      // 16: reweave.v1.Recall
 }
 var file_station_proto_depIdxs = []int32{
-	7,  // 0: reweave.v1.ReportBatch.reports:type_name -> reweave.v1.Report
-	6,  // 1: reweave.v1.ReportBatch.position:type_name -> reweave.v1.Position
-	5,  // 2: reweave.v1.ReportBatch.spool:type_name -> reweave.v1.Spool
-	3,  // 3: reweave.v1.ReportBatch.backlog:type_name -> reweave.v1.Backlog
-	12, // 4: reweave.v1.ReportBatch.resending:type_name -> reweave.v1.Resending
-	0,  // 5: reweave.v1.Report.crc:type_name -> reweave.v1.RadioCRC
-	11, // 6: reweave.v1.Receipt.refused:type_name -> reweave.v1.Refusal
-	13, // 7: reweave.v1.Receipt.barred:type_name -> reweave.v1.Revocation
-	10, // 8: reweave.v1.Receipt.peers:type_name -> reweave.v1.Peers
-	4,  // 9: reweave.v1.Receipt.turn:type_name -> reweave.v1.Turn
-	14, // 10: reweave.v1.Receipt.recall:type_name -> reweave.v1.Recall
-	1,  // 11: reweave.v1.Refusal.reason:type_name -> reweave.v1.RefusalReason
-	2,  // 12: reweave.v1.Station.Offer:input_type -> reweave.v1.ReportBatch
-	9,  // 13: reweave.v1.Station.Offer:output_type -> reweave.v1.Receipt
-	13, // [13:14] is the sub-list for method output_type
-	12, // [12:13] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 0: reweave.v1.ReportBatch.reports:type_name -> reweave.v1.Report
+	8,  // 1: reweave.v1.ReportBatch.position:type_name -> reweave.v1.Position
+	7,  // 2: reweave.v1.ReportBatch.spool:type_name -> reweave.v1.Spool
+	5,  // 3: reweave.v1.ReportBatch.backlog:type_name -> reweave.v1.Backlog
+	14, // 4: reweave.v1.ReportBatch.resending:type_name -> reweave.v1.Resending
+	2,  // 5: reweave.v1.Report.crc:type_name -> reweave.v1.RadioCRC
+	0,  // 6: reweave.v1.Radio.relay:type_name -> reweave.v1.Relay
+	13, // 7: reweave.v1.Receipt.refused:type_name -> reweave.v1.Refusal
+	15, // 8: reweave.v1.Receipt.barred:type_name -> reweave.v1.Revocation
+	12, // 9: reweave.v1.Receipt.peers:type_name -> reweave.v1.Peers
+	6,  // 10: reweave.v1.Receipt.turn:type_name -> reweave.v1.Turn
+	16, // 11: reweave.v1.Receipt.recall:type_name -> reweave.v1.Recall
+	1,  // 12: reweave.v1.Receipt.forwarding:type_name -> reweave.v1.Forwarding
+	3,  // 13: reweave.v1.Refusal.reason:type_name -> reweave.v1.RefusalReason
+	4,  // 14: reweave.v1.Station.Offer:input_type -> reweave.v1.ReportBatch
+	11, // 15: reweave.v1.Station.Offer:output_type -> reweave.v1.Receipt
+	15, // [15:16] is the sub-list for method output_type
+	14, // [14:15] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_station_proto_init() }
@@ -1325,7 +1472,7 @@ func file_station_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_station_proto_rawDesc), len(file_station_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      4,
 			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,

@@ -514,6 +514,11 @@ func (m *Radio) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Relay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Relay))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.Crc != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Crc))
 		i--
@@ -609,6 +614,13 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Forwarding != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Forwarding))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.ClockS != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockS))
@@ -1128,6 +1140,9 @@ func (m *Radio) SizeVT() (n int) {
 	if m.Crc != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Crc))
 	}
+	if m.Relay != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Relay))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1209,6 +1224,9 @@ func (m *Receipt) SizeVT() (n int) {
 	}
 	if m.ClockS != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockS))
+	}
+	if m.Forwarding != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Forwarding))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2721,6 +2739,25 @@ func (m *Radio) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Crc = &v
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Relay", wireType)
+			}
+			m.Relay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Relay |= Relay(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3308,6 +3345,25 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClockS |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forwarding", wireType)
+			}
+			m.Forwarding = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Forwarding |= Forwarding(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

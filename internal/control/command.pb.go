@@ -193,6 +193,8 @@ type Command struct {
 	OtherConsumers []string `protobuf:"bytes,142,rep,name=other_consumers,json=otherConsumers,proto3" json:"other_consumers,omitempty"`
 	// On the same, from the fifth level on: a new name is refused if Result.missed would not be 0.
 	UnlessMissed bool `protobuf:"varint,144,opt,name=unless_missed,json=unlessMissed,proto3" json:"unless_missed,omitempty"`
+	// On get_consumer, from the seventh level on: as in ConsumerRequest.
+	Within *api.Span `protobuf:"bytes,271,opt,name=within,proto3" json:"within,omitempty"`
 	// On the steps of a call that changes meters or consumers. Only the leader reads it.
 	Ticket *Ticket `protobuf:"bytes,18,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// On the same: the time of the call. A shard has no calendar, and needs one to say which readings are overdue.
@@ -731,6 +733,13 @@ func (x *Command) GetUnlessMissed() bool {
 		return x.UnlessMissed
 	}
 	return false
+}
+
+func (x *Command) GetWithin() *api.Span {
+	if x != nil {
+		return x.Within
+	}
+	return nil
 }
 
 func (x *Command) GetTicket() *Ticket {
@@ -3394,10 +3403,12 @@ func (x *Release) GetFrom() uint64 {
 
 // Doubt lists as in doubt what a holder has been sent before an offset, and has not confirmed.
 type Doubt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Holder        uint64                 `protobuf:"fixed64,2,opt,name=holder,proto3" json:"holder,omitempty"`
-	To            uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Holder uint64                 `protobuf:"fixed64,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	To     uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	// As in DoubtRequest.
+	Tried         uint64 `protobuf:"varint,4,opt,name=tried,proto3" json:"tried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3449,6 +3460,13 @@ func (x *Doubt) GetHolder() uint64 {
 func (x *Doubt) GetTo() uint64 {
 	if x != nil {
 		return x.To
+	}
+	return 0
+}
+
+func (x *Doubt) GetTried() uint64 {
+	if x != nil {
+		return x.Tried
 	}
 	return 0
 }
@@ -3648,6 +3666,8 @@ type Result struct {
 	ErasedKeys   []*ErasedKey `protobuf:"bytes,73,rep,name=erased_keys,json=erasedKeys,proto3" json:"erased_keys,omitempty"`
 	// list: as in PutMetersResponse.
 	LastErasures map[uint64]uint64 `protobuf:"bytes,76,rep,name=last_erasures,json=lastErasures,proto3" json:"last_erasures,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// On a consumer's results, from the seventh level on: as in ReadingBatch.
+	Tried *uint64 `protobuf:"varint,271,opt,name=tried,proto3,oneof" json:"tried,omitempty"`
 	// On every result of a sealed shard.
 	Children      []uint32 `protobuf:"varint,80,rep,packed,name=children,proto3" json:"children,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3936,6 +3956,13 @@ func (x *Result) GetLastErasures() map[uint64]uint64 {
 	return nil
 }
 
+func (x *Result) GetTried() uint64 {
+	if x != nil && x.Tried != nil {
+		return *x.Tried
+	}
+	return 0
+}
+
 func (x *Result) GetChildren() []uint32 {
 	if x != nil {
 		return x.Children
@@ -4045,7 +4072,7 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\x83\x19\n" +
+	"feed.proto\x1a\x0etopology.proto\"\xae\x19\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
@@ -4108,7 +4135,8 @@ const file_command_proto_rawDesc = "" +
 	"\x06sealed\x18) \x01(\v2\x1a.reweave.control.v1.SealedH\x00R\x06sealed\x12!\n" +
 	"\vprovisional\x18\x8c\x01 \x01(\bR\vprovisional\x12(\n" +
 	"\x0fother_consumers\x18\x8e\x01 \x03(\tR\x0eotherConsumers\x12$\n" +
-	"\runless_missed\x18\x90\x01 \x01(\bR\funlessMissed\x122\n" +
+	"\runless_missed\x18\x90\x01 \x01(\bR\funlessMissed\x12)\n" +
+	"\x06within\x18\x8f\x02 \x01(\v2\x10.reweave.v1.SpanR\x06within\x122\n" +
 	"\x06ticket\x18\x12 \x01(\v2\x1a.reweave.control.v1.TicketR\x06ticket\x12\x17\n" +
 	"\aunix_ms\x18Z \x01(\x03R\x06unixMs\x12 \n" +
 	"\fsent_unix_ms\x18[ \x01(\x03R\n" +
@@ -4309,11 +4337,12 @@ const file_command_proto_rawDesc = "" +
 	"\aRelease\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\x04R\x04from\"C\n" +
+	"\x04from\x18\x03 \x01(\x04R\x04from\"Y\n" +
 	"\x05Doubt\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\x04R\x02to\"s\n" +
+	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x14\n" +
+	"\x05tried\x18\x04 \x01(\x04R\x05tried\"s\n" +
 	"\aAdvance\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12\x16\n" +
@@ -4322,7 +4351,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05began\x18\x05 \x01(\x04R\x05began\"D\n" +
 	"\x06Settle\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
-	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\xb7\f\n" +
+	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\xdd\f\n" +
 	"\x06Result\x125\n" +
 	"\x05heard\x18\xb6\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x05heard\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x14\n" +
@@ -4362,10 +4391,12 @@ const file_command_proto_rawDesc = "" +
 	"\verased_keys\x18I \x03(\v2\x1d.reweave.control.v1.ErasedKeyR\n" +
 	"erasedKeys\x12Q\n" +
 	"\rlast_erasures\x18L \x03(\v2,.reweave.control.v1.Result.LastErasuresEntryR\flastErasures\x12\x1a\n" +
+	"\x05tried\x18\x8f\x02 \x01(\x04H\x00R\x05tried\x88\x01\x01\x12\x1a\n" +
 	"\bchildren\x18P \x03(\rR\bchildren\x1a?\n" +
 	"\x11LastErasuresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"G\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B\b\n" +
+	"\x06_tried\"G\n" +
 	"\vLateAnswers\x128\n" +
 	"\aanswers\x18\x01 \x03(\v2\x1e.reweave.control.v1.LateAnswerR\aanswers\"A\n" +
 	"\n" +
@@ -4437,13 +4468,13 @@ var file_command_proto_goTypes = []any{
 	nil,                        // 40: reweave.control.v1.Result.LastErasuresEntry
 	(*api.TopologyChange)(nil), // 41: reweave.v1.TopologyChange
 	(*api.Node)(nil),           // 42: reweave.v1.Node
-	(*api.HashRange)(nil),      // 43: reweave.v1.HashRange
-	(*api.Arrears)(nil),        // 44: reweave.v1.Arrears
-	(*api.MeterTrouble)(nil),   // 45: reweave.v1.MeterTrouble
-	(*api.Silence)(nil),        // 46: reweave.v1.Silence
-	(*api.Meter)(nil),          // 47: reweave.v1.Meter
-	(api.Profile)(0),           // 48: reweave.v1.Profile
-	(*api.Span)(nil),           // 49: reweave.v1.Span
+	(*api.Span)(nil),           // 43: reweave.v1.Span
+	(*api.HashRange)(nil),      // 44: reweave.v1.HashRange
+	(*api.Arrears)(nil),        // 45: reweave.v1.Arrears
+	(*api.MeterTrouble)(nil),   // 46: reweave.v1.MeterTrouble
+	(*api.Silence)(nil),        // 47: reweave.v1.Silence
+	(*api.Meter)(nil),          // 48: reweave.v1.Meter
+	(api.Profile)(0),           // 49: reweave.v1.Profile
 	(*api.SessionInfo)(nil),    // 50: reweave.v1.SessionInfo
 	(*api.Topology)(nil),       // 51: reweave.v1.Topology
 	(*api.KeyConflict)(nil),    // 52: reweave.v1.KeyConflict
@@ -4493,58 +4524,59 @@ var file_command_proto_depIdxs = []int32{
 	42, // 41: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
 	6,  // 42: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
 	4,  // 43: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
-	7,  // 44: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
-	24, // 45: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
-	8,  // 46: reweave.control.v1.Reimports.refs:type_name -> reweave.control.v1.SessionRef
-	43, // 47: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
-	39, // 48: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
-	44, // 49: reweave.control.v1.SessionRef.arrears:type_name -> reweave.v1.Arrears
-	45, // 50: reweave.control.v1.SessionRef.trouble:type_name -> reweave.v1.MeterTrouble
-	9,  // 51: reweave.control.v1.SessionRef.hearings:type_name -> reweave.control.v1.Hearing
-	46, // 52: reweave.control.v1.SessionRef.early_silence:type_name -> reweave.v1.Silence
-	8,  // 53: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	43, // 54: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
-	8,  // 55: reweave.control.v1.Regain.refs:type_name -> reweave.control.v1.SessionRef
-	47, // 56: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	46, // 57: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
-	44, // 58: reweave.control.v1.Put.arrears:type_name -> reweave.v1.Arrears
-	45, // 59: reweave.control.v1.Put.troubles:type_name -> reweave.v1.MeterTrouble
-	1,  // 60: reweave.control.v1.Put.as:type_name -> reweave.control.v1.Put.As
-	15, // 61: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
-	8,  // 62: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
-	47, // 63: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
-	47, // 64: reweave.control.v1.SettingsChange.beside:type_name -> reweave.v1.Meter
-	16, // 65: reweave.control.v1.WriteIDs.ids:type_name -> reweave.control.v1.ExternalID
-	16, // 66: reweave.control.v1.WriteIDs.drop_bearers:type_name -> reweave.control.v1.ExternalID
-	16, // 67: reweave.control.v1.WriteIDs.add_bearers:type_name -> reweave.control.v1.ExternalID
-	8,  // 68: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
-	8,  // 69: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
-	21, // 70: reweave.control.v1.Erase.keys:type_name -> reweave.control.v1.ErasedKey
-	47, // 71: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
-	48, // 72: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
-	27, // 73: reweave.control.v1.ColdKeys.former_keys:type_name -> reweave.control.v1.FormerKey
-	8,  // 74: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
-	49, // 75: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	8,  // 76: reweave.control.v1.Result.heard:type_name -> reweave.control.v1.SessionRef
-	0,  // 77: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	8,  // 78: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	50, // 79: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	49, // 80: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	51, // 81: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	52, // 82: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	8,  // 83: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	8,  // 84: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
-	19, // 85: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
-	28, // 86: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
-	16, // 87: reweave.control.v1.Result.external_ids:type_name -> reweave.control.v1.ExternalID
-	21, // 88: reweave.control.v1.Result.erased_keys:type_name -> reweave.control.v1.ErasedKey
-	40, // 89: reweave.control.v1.Result.last_erasures:type_name -> reweave.control.v1.Result.LastErasuresEntry
-	38, // 90: reweave.control.v1.LateAnswers.answers:type_name -> reweave.control.v1.LateAnswer
-	91, // [91:91] is the sub-list for method output_type
-	91, // [91:91] is the sub-list for method input_type
-	91, // [91:91] is the sub-list for extension type_name
-	91, // [91:91] is the sub-list for extension extendee
-	0,  // [0:91] is the sub-list for field type_name
+	43, // 44: reweave.control.v1.Command.within:type_name -> reweave.v1.Span
+	7,  // 45: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
+	24, // 46: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
+	8,  // 47: reweave.control.v1.Reimports.refs:type_name -> reweave.control.v1.SessionRef
+	44, // 48: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
+	39, // 49: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	45, // 50: reweave.control.v1.SessionRef.arrears:type_name -> reweave.v1.Arrears
+	46, // 51: reweave.control.v1.SessionRef.trouble:type_name -> reweave.v1.MeterTrouble
+	9,  // 52: reweave.control.v1.SessionRef.hearings:type_name -> reweave.control.v1.Hearing
+	47, // 53: reweave.control.v1.SessionRef.early_silence:type_name -> reweave.v1.Silence
+	8,  // 54: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
+	44, // 55: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
+	8,  // 56: reweave.control.v1.Regain.refs:type_name -> reweave.control.v1.SessionRef
+	48, // 57: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	47, // 58: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
+	45, // 59: reweave.control.v1.Put.arrears:type_name -> reweave.v1.Arrears
+	46, // 60: reweave.control.v1.Put.troubles:type_name -> reweave.v1.MeterTrouble
+	1,  // 61: reweave.control.v1.Put.as:type_name -> reweave.control.v1.Put.As
+	15, // 62: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
+	8,  // 63: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
+	48, // 64: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
+	48, // 65: reweave.control.v1.SettingsChange.beside:type_name -> reweave.v1.Meter
+	16, // 66: reweave.control.v1.WriteIDs.ids:type_name -> reweave.control.v1.ExternalID
+	16, // 67: reweave.control.v1.WriteIDs.drop_bearers:type_name -> reweave.control.v1.ExternalID
+	16, // 68: reweave.control.v1.WriteIDs.add_bearers:type_name -> reweave.control.v1.ExternalID
+	8,  // 69: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
+	8,  // 70: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
+	21, // 71: reweave.control.v1.Erase.keys:type_name -> reweave.control.v1.ErasedKey
+	48, // 72: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
+	49, // 73: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
+	27, // 74: reweave.control.v1.ColdKeys.former_keys:type_name -> reweave.control.v1.FormerKey
+	8,  // 75: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
+	43, // 76: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	8,  // 77: reweave.control.v1.Result.heard:type_name -> reweave.control.v1.SessionRef
+	0,  // 78: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	8,  // 79: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	50, // 80: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	43, // 81: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	51, // 82: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	52, // 83: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	8,  // 84: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	8,  // 85: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
+	19, // 86: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
+	28, // 87: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
+	16, // 88: reweave.control.v1.Result.external_ids:type_name -> reweave.control.v1.ExternalID
+	21, // 89: reweave.control.v1.Result.erased_keys:type_name -> reweave.control.v1.ErasedKey
+	40, // 90: reweave.control.v1.Result.last_erasures:type_name -> reweave.control.v1.Result.LastErasuresEntry
+	38, // 91: reweave.control.v1.LateAnswers.answers:type_name -> reweave.control.v1.LateAnswer
+	92, // [92:92] is the sub-list for method output_type
+	92, // [92:92] is the sub-list for method input_type
+	92, // [92:92] is the sub-list for extension type_name
+	92, // [92:92] is the sub-list for extension extendee
+	0,  // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -4613,6 +4645,7 @@ func file_command_proto_init() {
 	}
 	file_command_proto_msgTypes[28].OneofWrappers = []any{}
 	file_command_proto_msgTypes[29].OneofWrappers = []any{}
+	file_command_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
