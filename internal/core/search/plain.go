@@ -132,5 +132,5 @@ func (w *Worker) offerPlain(candidates []trellis.Candidate) {
 			Frame: binary.LittleEndian.AppendUint32(c.Body, c.MICs[0]), OtherMics: c.MICs[1:], Chances: c.Chances, NearChance: c.NearChance, Session: c.Session,
 		})
 	}
-	w.send()
+	w.send(false)
 }

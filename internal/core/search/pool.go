@@ -130,6 +130,7 @@ type Pool struct {
 	droppedAgain atomic.Uint64
 	earshot      earshot.Map
 	unusual      unusualTables
+	prices       prices
 
 	// Shards hand over copies and findings under a lock of their own, so that
 	// they never wait for grouping.
@@ -165,6 +166,7 @@ func New(cfg Config) *Pool {
 	p.strays, p.mixed, p.lessons.queue = newQueue(places), newQueue(places), newQueue(lessonPlaces)
 	p.fixedBytes = p.index.bytes() + ((int(laneCount)+2)*places+lessonPlaces)*placeBytes
 	p.SetLongest(cfg.Format)
+	p.prices.open()
 	p.addresses.Store(&repair.Hints{})
 	p.prior.Store(&repair.DamagePrior{})
 	p.lore.Store(p.lessons.plain.Lore())

@@ -19,9 +19,11 @@ type task struct {
 	senders     []infer.Sender
 	unsought    []*Copy // those not yet looked up in the index of senders
 	voters      []*Copy
-	putOff      bool // once done: it only looked for the sender
-	senderKnown bool // once done: see group
-	likely      bool // once done: it gave a candidate that will probably hold
+	account     *account // that pays for it, if it is priced and made
+	skipped     bool     // once done: it was not worth its price
+	putOff      bool     // once done: it only looked for the sender
+	senderKnown bool     // once done: see group
+	likely      bool     // once done: it gave a candidate that will probably hold
 }
 
 // prepare fills an empty task. p.mu must be held.

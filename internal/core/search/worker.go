@@ -93,11 +93,16 @@ func (w *Worker) searchNext() bool {
 	if w.copy.plain {
 		w.searchPlain()
 	} else {
-		w.likely = w.search(w.effort)
+		before := w.searcher.Worked()
+		if w.likely = w.search(w.effort); w.account != nil {
+			w.account.add(int64(before - w.searcher.Worked() - setUpWork))
+		}
 	}
 	took := w.now() - began
 	w.searched += min(took, longestSearch)
-	w.cfg.Searched(w.name(), took)
+	if !w.skipped || w.first() { // which has looked for the sender
+		w.cfg.Searched(w.name(), took)
+	}
 	return true
 }
 
@@ -111,6 +116,7 @@ func (w *Worker) exchange() {
 	w.sendStrays(now)
 	w.partMixed(now)
 	w.learn(now)
+	w.prices.payIncome(now)
 	for w.hand.left() == 0 || w.hand.left() < handSize && w.schedule.lag(quickLane, now) > takeMoreAfter {
 		j, ok := w.schedule.next(now, w.settled)
 		w.searching.Store(ok && j.lane == quickLane)
@@ -149,6 +155,9 @@ func (w *Worker) giveBack() {
 func (w *Worker) search(effort repair.Effort) (likely bool) {
 	layout, unsure := w.layout()
 	if w.lane == newRangeLane {
+		if !w.affordable() {
+			return false
+		}
 		w.searchNewRanges(layout)
 		if unsure && otherCode(layout) != nil {
 			w.searchNewRanges(otherCode(layout))
@@ -159,7 +168,7 @@ func (w *Worker) search(effort repair.Effort) (likely bool) {
 	if effort == repair.Quick {
 		w.putOff = w.identify()
 	}
-	if w.putOff || !w.blind && !identified(w.match, w.referred) {
+	if w.putOff || !w.blind && !identified(w.match, w.referred) || !w.affordable() {
 		return false
 	}
 	if w.match.Certain() {
@@ -170,6 +179,16 @@ func (w *Worker) search(effort repair.Effort) (likely bool) {
 		likely = w.searchAs(otherCode(layout), repair.Quick)
 	}
 	return likely
+}
+
+// affordable reports whether the search is worth its price, and notes the account that is to pay.
+func (w *Worker) affordable() bool {
+	if a := w.prices.accountOf(w.task); a == nil || a.allows() {
+		w.account = a
+		return true
+	}
+	w.skipped = true
+	return false
 }
 
 func (w *Worker) readAs(layout *frame.Layout) {
@@ -224,7 +243,7 @@ func (w *Worker) propose(layout *frame.Layout, candidates []repair.Candidate) (l
 		if w.match.Found() {
 			w.request.ExpectedSession, w.request.ExpectedNext, w.request.Expected = w.match.Session, w.match.FCnt+1, w.searcher.Expected()
 		}
-		w.send()
+		w.send(candidates[0].Sure)
 	}
 	return likely
 }
@@ -266,13 +285,22 @@ func (w *Worker) layout() (_ *frame.Layout, unsure bool) {
 	return layouts[frame.Strong], unsure
 }
 
-// send gives each owner its candidates, in their order.
-func (w *Worker) send() {
+// send gives each owner its candidates, in their order. A sure one counts as a find at once, since no tag can bear it out if its keys have yet to come.
+func (w *Worker) send(sure bool) {
 	sources := make([]serial, len(w.voters))
 	for i, c := range w.voters {
 		sources[i] = c.serial
 	}
-	found := func(finding []byte) { w.found(sources, finding) }
+	account := w.account
+	if sure {
+		account.noteFind()
+	}
+	found := func(finding []byte) {
+		if !sure {
+			account.noteFind()
+		}
+		w.found(sources, finding)
+	}
 	for len(w.waiting) > 0 {
 		owner, left := w.owners[0], 0
 		w.request.Candidates, w.request.Reports = w.request.Candidates[:0], w.reports

@@ -49,6 +49,7 @@ func New(node Node, cfg search.Config) *Searcher {
 	cfg.Predicts, cfg.Lengths = s.node.Historian.Predicts, s.node.Intake.Lengths
 	cfg.Searched, cfg.Dropped = s.node.Metrics.Searched, s.node.Metrics.SearchDropped
 	s.cfg, s.pool = cfg, search.New(cfg)
+	s.node.Metrics.WatchYields(s.pool.Yields)
 	return s
 }
 

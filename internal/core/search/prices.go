@@ -1,0 +1,185 @@
+package search
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// Nearly every copy that shows no sender is noise, but which of them are not depends on the fleet and on the day: history knows
+// nothing of random payloads, or of a reading that is wholly rewritten. So no rule says which searches are worth making. Each class
+// has an account instead, which its searches draw on and its finds pay into. journal/priced-searches.md has the measurements.
+//
+// The amounts are work as the solvers count it, in about nanoseconds, so that a run of the simulation repeats.
+const (
+	// reward is what a reading is worth. A class that goes without searches loses at most one for each reward that it saves.
+	reward = 50_000_000
+	// mostSaved carries a class that pays over a run of bad luck, and is soon spent by one that has stopped paying.
+	mostSaved = 4 * reward
+	// income comes each second whatever is found, so that a quiet node makes every search.
+	income = 250_000
+	// One search in probeEvery is made even on an empty account. A class that has begun to pay then soon shows it.
+	probeEvery = 32
+	// setUpWork is what a search takes beside the work that it counts.
+	setUpWork = 8_000
+)
+
+// An account is safe for concurrent use. A race may lose or add one search's worth, which only steers.
+type account struct {
+	balance              atomic.Int64
+	made, skipped, found atomic.Uint64
+}
+
+func (a *account) solvent() bool { return a.balance.Load() > 0 }
+
+// allows reports whether the next search is made, and counts it.
+func (a *account) allows() bool {
+	if a.solvent() || (a.made.Load()+a.skipped.Load())%probeEvery == 0 {
+		a.made.Add(1)
+		return true
+	}
+	a.skipped.Add(1)
+	return false
+}
+
+// add leaves no debt, or a class would have to pay for all its probes before it could start again.
+func (a *account) add(work int64) { a.balance.Store(min(max(a.balance.Load()+work, 0), mostSaved)) }
+
+// noteFind takes nil for a search that has no price.
+func (a *account) noteFind() {
+	if a != nil {
+		a.found.Add(1)
+		a.add(reward)
+	}
+}
+
+// A class is the searches that are about as likely to succeed.
+type class struct {
+	stage stage
+	sign  sign
+	heard heard
+}
+
+type stage uint8
+
+const (
+	quickStage stage = iota
+	fullStage
+	newRangeStage
+	stageCount
+)
+
+// A sign is the best that a group's copies show of a sender.
+type sign uint8
+
+const (
+	weakMatch sign = iota
+	// unpredictableMeter is an address at which history can predict no meter, and predictableMeter one at which it can, and has no match.
+	unpredictableMeter
+	predictableMeter
+	// strayOnly is a group of which no copy here shows a meter, but one from another node may.
+	strayOnly
+	noMeter
+	signCount
+)
+
+type heard uint8
+
+const (
+	heardOnce heard = iota
+	heardDifferently
+	// heardAlike is a group of which two stations have the same bytes. As a rule those are undamaged, and so of another network.
+	heardAlike
+	heardCount
+)
+
+func (c class) String() string {
+	return [...]string{"quick", "full", "new_range"}[c.stage] + "/" +
+		[...]string{"weak_match", "unpredictable_meter", "predictable_meter", "stray", "no_meter"}[c.sign] + "/" +
+		[...]string{"once", "differently", "alike"}[c.heard]
+}
+
+// prices has a pool's accounts.
+type prices struct {
+	classes [stageCount][signCount][heardCount]account
+	paidAt  time.Duration // the pool's lock guards it
+}
+
+func (p *prices) all(yield func(string, *account) bool) {
+	for stage := range stageCount {
+		for sign := range signCount {
+			for heard := range heardCount {
+				if !yield(class{stage, sign, heard}.String(), &p.classes[stage][sign][heard]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (p *prices) open() {
+	for _, a := range p.all {
+		a.add(reward)
+	}
+}
+
+func (p *prices) payIncome(now time.Duration) {
+	if seconds := (now - p.paidAt) / time.Second; seconds > 0 {
+		p.paidAt += seconds * time.Second
+		for _, a := range p.all {
+			a.add(int64(seconds) * income)
+		}
+	}
+}
+
+// Yields tells what has become of each class that has come up: the searches that were made, those that were left out, and the finds.
+func (p *Pool) Yields(tell func(class string, made, skipped, found uint64)) {
+	for name, a := range p.prices.all {
+		if made := a.made.Load(); made > 0 {
+			tell(name, made, a.skipped.Load(), a.found.Load())
+		}
+	}
+}
+
+// accountOf returns nil for a search that is always made: one with a known sender, or of a second pass, which is a frame's last chance.
+func (p *prices) accountOf(t *task) *account {
+	if t.match.Certain() || slices.ContainsFunc(t.voters, (*Copy).again) {
+		return nil
+	}
+	c := class{stage: fullStage, sign: noMeter}
+	if t.lane == newRangeLane {
+		c.stage = newRangeStage
+	} else if t.first() {
+		c.stage = quickStage
+	}
+	for i, v := range t.voters {
+		c.sign = min(c.sign, v.sign())
+		if i > 0 {
+			c.heard = max(c.heard, heardDifferently)
+		}
+		if slices.ContainsFunc(t.voters[:i], v.heardAlike) {
+			c.heard = heardAlike
+		}
+	}
+	if t.match.Found() {
+		c.sign = weakMatch
+	}
+	return &p.classes[c.stage][c.sign][c.heard]
+}
+
+func (c *Copy) sign() sign {
+	switch {
+	case c.Request == nil:
+		return strayOnly
+	case !c.showsMeter():
+		return noMeter
+	case len(c.senders()) == 0:
+		return unpredictableMeter
+	default:
+		return predictableMeter
+	}
+}
+
+func (c *Copy) heardAlike(other *Copy) bool {
+	return c.Report.Station() != other.Report.Station() && slices.Equal(c.Report.Frame(), other.Report.Frame())
+}
