@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"math"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -22,11 +23,21 @@ func (x *Report) DecodeRadio() *Radio {
 	return radio
 }
 
-// RadioCRCField is the number of Radio.crc.
-const RadioCRCField = 12
+// RadioCRCField is the number of Radio.crc, and radioRelayField that of Radio.relay.
+const RadioCRCField, radioRelayField = 12, 14
+
+// RelayBytes is what SetRelay adds.
+const RelayBytes = 2
 
 // ReceivedCRC finds the crc in an encoded Radio, without decoding the rest. It is only the station's word.
 func ReceivedCRC(radio []byte) (crc uint16, found bool) {
+	if value, found := radioNumber(radio, RadioCRCField); found && value <= math.MaxUint16 {
+		return uint16(value), true
+	}
+	return 0, false
+}
+
+func radioNumber(radio []byte, field protowire.Number) (value uint64, found bool) {
 	for len(radio) > 0 {
 		number, kind, tagBytes := protowire.ConsumeTag(radio)
 		if tagBytes < 0 {
@@ -37,15 +48,35 @@ func ReceivedCRC(radio []byte) (crc uint16, found bool) {
 		if valueBytes < 0 {
 			return 0, false
 		}
-		if number == RadioCRCField && kind == protowire.VarintType {
-			value, _ := protowire.ConsumeVarint(radio)
-			if crc, found = 0, value <= math.MaxUint16; found {
-				crc = uint16(value)
-			}
+		if number == field && kind == protowire.VarintType {
+			value, _ = protowire.ConsumeVarint(radio)
+			found = true
 		}
 		radio = radio[valueBytes:]
 	}
-	return crc, found
+	return value, found
+}
+
+func appendRadioNumber(radio []byte, field protowire.Number, value uint64) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(radio, field, protowire.VarintType), value)
+}
+
+// Relay returns what became of the frame on its direct way to the network server.
+func (x *Report) Relay() Relay {
+	value, _ := radioNumber(x.GetRadio(), radioRelayField)
+	return Relay(value)
+}
+
+// SetRelay adds that to the report's radio details, once. A received CRC at their end stays there, where a spool packs it.
+func (x *Report) SetRelay(relay Relay) {
+	var last []byte
+	if crc, found := x.ReceivedCRC(); found {
+		last = appendRadioNumber(nil, RadioCRCField, uint64(crc))
+	}
+	rest, cut := bytes.CutSuffix(x.Radio, last)
+	if x.Radio = appendRadioNumber(rest, radioRelayField, uint64(relay)); cut {
+		x.Radio = append(x.Radio, last...)
+	}
 }
 
 // ReceivedCRC returns the bits that the radio received as the frame's CRC, if the station passes them on.
@@ -53,5 +84,5 @@ func (x *Report) ReceivedCRC() (crc uint16, found bool) { return ReceivedCRC(x.G
 
 // AddReceivedCRC appends it to the report's radio details, so call it after those are set.
 func (x *Report) AddReceivedCRC(crc uint16) {
-	x.Radio = protowire.AppendVarint(protowire.AppendTag(x.Radio, RadioCRCField, protowire.VarintType), uint64(crc))
+	x.Radio = appendRadioNumber(x.Radio, RadioCRCField, uint64(crc))
 }

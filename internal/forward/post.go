@@ -55,3 +55,10 @@ func (p *Post) begin(holder uint64) { p.set(func(f *api.Forwarder) { f.Holder = 
 func (p *Post) vacate() {
 	p.set(func(f *api.Forwarder) { f.Holder, f.Waiting, f.Standby = 0, true, false })
 }
+
+// SetForwarding says how a forwarder to a network server stands.
+func (p *Post) SetForwarding(now api.Forwarding) {
+	if p.get().GetForwarding() != now {
+		p.set(func(f *api.Forwarder) { f.Forwarding = now })
+	}
+}

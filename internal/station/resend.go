@@ -72,7 +72,7 @@ func (r resender) Offer(report *api.Report, _ time.Time) error {
 	if sender, known := semtech.SenderOf(f.rxpk); known {
 		f.ahead, r.latest[sender] = r.latest[sender], f
 	}
-	r.Push(d.Gateway, f)
+	r.Push(d.Gateway, semtech.Backlog, f)
 	return nil
 }
 

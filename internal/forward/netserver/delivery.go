@@ -37,6 +37,7 @@ type delivery struct {
 	passedBy  uint32    // the highest counter that has gone to the server while it stood in line
 	withheld  bool      // from the pusher, until its shard can be asked about erasures
 	resting   bool      // from the pusher, until the server has handled its meter's last frame
+	unknown   bool      // it is of a device that the cluster does not know
 	cameLate  bool      // and it is counted among its gateway's
 	counted   bool      // among all its gateway's
 	queued    bool      // it is set aside for its wait alone, and is no station's backlog
@@ -80,6 +81,9 @@ func (s *Server) push(next dispatch, now time.Time) {
 // adopt makes a delivery a reading's. If the reading was held up, its frame may have gone already, as a retransmission.
 func (d *delivery) adopt(next dispatch, now time.Time) {
 	item, fate, lapsed := next.item, d.item.Fate(), !now.Before(d.expires)
+	if d.server.passages.wasAnswered(uplinkOf(item.Reading)) {
+		fate = forward.Delivered
+	}
 	d.item, d.expires, d.readAt = item, time.Time{}, item.ReadAt(now)
 	if next.gathered {
 		d.searched = ownShard
@@ -117,8 +121,9 @@ func (s *Server) noteLate(verdicts []*api.Verdict) {
 	now := time.Now()
 	for _, v := range verdicts {
 		u := uplink{meter{v.DevEui, v.Session}, v.Fcnt}
-		if v.Outcome != api.Outcome_OUTCOME_UNRECOVERABLE && !v.Erased && passedStraight(v.Report) {
+		if v.Outcome != api.Outcome_OUTCOME_UNRECOVERABLE && !v.Erased && mayHavePassed(v.Report) {
 			s.passages.note(u, v.TimeUnixMs, now)
+			s.takeAnswered(v, now)
 		}
 		if d := s.undelivered[u]; d != nil && len(d.late) < maxCopies && isSpareCopy(v) {
 			d.late = append(d.late, heardBy(v.Station, v.Report, v.TimeUnixMs))
@@ -145,11 +150,14 @@ func (d *delivery) pushCopy(gateway uint64, rxpk string) {
 	if d.copies = append(d.copies, f); d.waits() || d.item.Fate() == forward.Unsure {
 		return
 	}
-	if d.tried, d.hopeful = d.tried+1, d.hopeful+1; d.cameLate {
-		d.server.pusher.PushBacklog(gateway, f)
-	} else {
-		d.server.pusher.Push(gateway, f)
+	rank := semtech.Live
+	if d.unknown {
+		rank = semtech.Fleeting
+	} else if d.cameLate {
+		rank = semtech.Backlog
 	}
+	d.tried, d.hopeful = d.tried+1, d.hopeful+1
+	d.server.pusher.Push(gateway, rank, f)
 }
 
 // rest keeps a reading whose turn has come from the pusher, until its meter's last frame has had its time.

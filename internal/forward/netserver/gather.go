@@ -94,10 +94,6 @@ func (t *gatherer) change(u uplink, shard uint32, now time.Time) *gathering {
 	return g
 }
 
-// passedStraight reports whether the station's agent gave the frame to the
-// network server itself.
-func passedStraight(r *api.Report) bool { return r.Crc == api.RadioCRC_RADIO_CRC_GOOD }
-
 func isStale(unixMs int64, now time.Time) bool { return now.Sub(time.UnixMilli(unixMs)) > staleAfter }
 
 // addVerdict takes the verdict on a copy of a delivered reading.
@@ -107,8 +103,8 @@ func (t *gatherer) addVerdict(shard uint32, v *api.Verdict, now time.Time) {
 	if t.followedSince[shard].IsZero() {
 		t.followedSince[shard] = now
 	}
-	// A plain frame's damaged copy counts only beside its repaired reading. Any other frame has been passed straight.
-	if passedStraight(v.Report) || v.Report.Crc == api.RadioCRC_RADIO_CRC_BAD && t.open[u] == nil || isStale(v.TimeUnixMs, now) {
+	// A plain frame's damaged copy counts only beside its repaired reading. Any other frame is its stations' to send.
+	if mayHavePassed(v.Report) || v.Report.Crc == api.RadioCRC_RADIO_CRC_BAD && t.open[u] == nil || isStale(v.TimeUnixMs, now) {
 		return
 	}
 	g := t.change(u, shard, now)

@@ -15,6 +15,7 @@ type passage struct {
 	fcnt        uint32
 	heardUnixMs int64
 	at          time.Time
+	answered    bool // to its station
 }
 
 // passages remembers each for one to two times keepFor. A reading that an older one has overtaken is late anyway.
@@ -37,8 +38,21 @@ func (p *passages) note(u uplink, heardUnixMs int64, now time.Time) {
 		p.young, p.old, p.rotated = make(map[meter]passage, len(p.young)), p.young, now
 	}
 	if last, known := p.of(u.meter); !known || u.fcnt > last.fcnt {
-		p.young[u.meter] = passage{u.fcnt, heardUnixMs, now}
+		p.young[u.meter] = passage{fcnt: u.fcnt, heardUnixMs: heardUnixMs, at: now}
 	}
+}
+
+func (p *passages) noteAnswered(u uplink, heardUnixMs int64, now time.Time) {
+	p.note(u, heardUnixMs, now)
+	if last, _ := p.of(u.meter); last.fcnt == u.fcnt {
+		last.answered = true
+		p.young[u.meter] = last
+	}
+}
+
+func (p *passages) wasAnswered(u uplink) bool {
+	last, _ := p.of(u.meter)
+	return last.answered && last.fcnt == u.fcnt
 }
 
 // restsUntil returns when the server will have handled the meter's frame before a reading.

@@ -38,7 +38,9 @@ func TestAReadingThatTheServerMayHaveDroppedIsSentAndStaysInDoubt(t *testing.T) 
 			send(t, s, next)
 			awaitFate(t, forward.Delivered, next)
 		},
-		"an agent's frame came first": func(t *testing.T, s *Server, _ *forward.Item) { send(t, s, straightItem(freshItem(6))) },
+		"an agent's frame came first": func(t *testing.T, s *Server, _ *forward.Item) {
+			send(t, s, relayed(freshItem(6), api.Relay_RELAY_ANSWERED))
+		},
 		"an agent's frame is further on in the feed": func(_ *testing.T, s *Server, _ *forward.Item) {
 			s.consider(&api.VerdictBatch{Verdicts: []*api.Verdict{verdict(6, straightItem(freshItem(6)).Reading.Receptions[0], time.Now(), false)}})
 		},

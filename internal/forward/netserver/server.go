@@ -8,7 +8,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -26,6 +25,7 @@ import (
 const (
 	resendAfter = 300 * time.Millisecond
 	probeFor    = 8 * resendAfter
+	probeEvery  = 200 * time.Millisecond
 	flushEvery  = 10 * time.Millisecond
 	// probeGateway is a locally administered EUI, "REWEAVE", so that no real gateway seems to be up.
 	probeGateway = 0x02_52_45_57_45_41_56_45
@@ -63,6 +63,7 @@ type Server struct {
 
 	mu       sync.Mutex
 	gatherer *gatherer
+	watch    watch
 	flushing sync.Mutex // keeps transmissions in order
 }
 
@@ -103,6 +104,9 @@ func New(config Config) (*Server, error) {
 func (s *Server) Close() {
 	s.stop()
 	s.pusher.Close()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.watch.waiting = nil
 }
 
 // Alive implements forward.Conn. UDP has no connection to lose.
@@ -130,6 +134,10 @@ func (s *Server) Run(ctx context.Context, from forward.Source) error {
 		return nil
 	})
 	both.Go(func() error { return s.followCopies(ctx, from.Client.ReadVerdicts, from.Share) })
+	both.Go(func() error {
+		s.announce(ctx, from.Post.SetForwarding)
+		return nil
+	})
 	return both.Wait()
 }
 
@@ -168,6 +176,7 @@ func (s *Server) behind(shard uint32, readings uint64) {
 }
 
 func (s *Server) consider(b *api.VerdictBatch) {
+	s.sendUnknown(b.Verdicts)
 	defer s.noteLate(b.Verdicts)
 	defer s.flush()
 	s.mu.Lock()
@@ -197,39 +206,29 @@ func (s *Server) Busy() bool {
 // Send implements forward.Conn, and returns at once. A frame whose PUSH_ACK was
 // lost is sent again, and the server knows it by its counter.
 func (s *Server) Send(_ context.Context, items []*forward.Item) error {
-	var straight []*api.Reading
+	var direct []*api.Reading
 	defer func() {
 		s.flush()
-		s.noteStraight(straight)
+		s.noteDirect(direct)
 	}()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
 	for _, p := range items {
-		heard := p.Reading.Receptions
-		switch {
-		case slices.ContainsFunc(heard, func(r *api.Reception) bool { return passedStraight(r.Report) }):
-			straight = append(straight, p.Reading)
+		switch r := p.Reading; {
+		case len(r.Receptions) == 0:
 			p.SetFate(forward.Delivered)
-		case len(heard) == 0:
+		case !anyReception(r, mayHavePassed):
+			s.gatherer.addReading(p, now)
+		case anyReception(r, wasAnswered):
+			direct = append(direct, r)
 			p.SetFate(forward.Delivered)
 		default:
-			s.gatherer.addReading(p, now)
+			direct = append(direct, r)
+			s.watch.waiting = append(s.watch.waiting, unvouched{p, now})
 		}
 	}
 	return nil
-}
-
-// noteStraight takes frames that agents have given to the server, ahead of any readings that wait here.
-func (s *Server) noteStraight(frames []*api.Reading) {
-	s.fates.Lock()
-	defer s.fates.Unlock()
-	now := time.Now()
-	for _, r := range frames {
-		s.lines.pass(uplinkOf(r))
-		s.sidings.pass(uplinkOf(r))
-		s.passages.note(uplinkOf(r), r.TimeUnixMs, now)
-	}
 }
 
 func (s *Server) flush() {
@@ -237,6 +236,13 @@ func (s *Server) flush() {
 	defer s.flushing.Unlock()
 	s.mu.Lock()
 	now := time.Now()
+	s.watch.hear(s.pusher.AnsweredAt(), s.pusher.Patience())
+	for _, p := range s.watch.judge(now) {
+		s.gatherer.addReading(p, now)
+	}
+	if len(s.watch.waiting) > 0 {
+		s.pusher.Probe()
+	}
 	due := s.gatherer.due(now)
 	s.mu.Unlock()
 	for _, next := range due {

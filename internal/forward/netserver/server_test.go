@@ -75,6 +75,7 @@ func TestTheServerGetsTheStandardFrameInTheGatewaysName(t *testing.T) {
 	s, mock := start(t)
 	plain := reception(1, 10, 868_100_000, -90)
 	plain.Report.Crc = api.RadioCRC_RADIO_CRC_GOOD
+	plain.Report.SetRelay(api.Relay_RELAY_ANSWERED)
 	items := []*forward.Item{item(time.Now(), plain), item(time.Now(), reception(2, 22, 868_100_000, -80), reception(3, 23, 868_300_000, -99))}
 	send(t, s, items...)
 	awaitFate(t, forward.Delivered, items...)

@@ -3,6 +3,7 @@ package netserver
 import (
 	"context"
 	"slices"
+	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
@@ -62,7 +63,7 @@ func uplinkOf(r *api.Reading) uplink { return uplink{meter{r.DevEui, r.Session},
 
 // isSpareCopy reports whether a verdict's reading could go in its gateway's name.
 func isSpareCopy(v *api.Verdict) bool {
-	return v.Outcome != api.Outcome_OUTCOME_UNRECOVERABLE && !v.Erased && !passedStraight(v.Report)
+	return v.Outcome != api.Outcome_OUTCOME_UNRECOVERABLE && !v.Erased && !mayHavePassed(v.Report)
 }
 
 // rescue sends one shard's readings in the names of the other gateways that heard them.
@@ -86,6 +87,9 @@ func (s *Server) rescue(ctx context.Context, find copyFinder, shard uint32, deli
 	s.fates.Lock()
 	defer s.fates.Unlock()
 	s.searches -= len(deliveries)
+	for _, v := range verdicts {
+		s.takeAnswered(v, time.Now())
+	}
 	for _, d := range deliveries {
 		found := copies[uplinkOf(d.item.Reading)]
 		slices.SortStableFunc(found, strongestFirst)

@@ -46,7 +46,7 @@ func TestAForwarderAndAnAgentTogetherFitTheWorkersOfTheThingsStack(t *testing.T)
 		defer p.Close()
 		for range int(perSecond) {
 			frames = append(frames, frameAt(uint32(len(frames)), `"chan":1`))
-			p.Push(7, timedFrame{frames[len(frames)-1], log})
+			p.Push(7, Live, timedFrame{frames[len(frames)-1], log})
 		}
 	}
 	awaitEnds(t, frames)
@@ -64,10 +64,10 @@ func TestBacklogGivesWayToAGatewaysOtherFrames(t *testing.T) {
 	p := NewPusher(PusherConfig{Address: server.Address(), ResendAfter: await.Patience, GatewayRate: 10, Log: slog.New(slog.DiscardHandler)})
 	const backlog = 10_000
 	for tmst := range uint32(backlog) {
-		p.PushBacklog(7, timedFrame{frameAt(tmst, `"chan":1`), log})
+		p.Push(7, Backlog, timedFrame{frameAt(tmst, `"chan":1`), log})
 	}
 	live := frameAt(backlog, `"chan":1`)
-	p.Push(7, timedFrame{live, log})
+	p.Push(7, Live, timedFrame{live, log})
 	awaitEnds(t, []*testFrame{live})
 	p.Close()
 	if place := slices.Index(log.frames, live); place > backlog/10 {

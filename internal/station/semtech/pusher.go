@@ -121,7 +121,7 @@ type Pusher struct {
 type queued struct {
 	Outbound
 	gateway  uint64
-	backlog  bool
+	rank     Rank
 	told     bool   // that it is ignored
 	delayed  bool   // it has been told so
 	stripped string // goes in place of its RXPK, if set
@@ -129,8 +129,7 @@ type queued struct {
 
 type gateway struct {
 	eui      uint64
-	queue    []queued
-	backlog  []queued // goes while queue is empty
+	queues   [ranks][]queued
 	pace     pace
 	lostAt   time.Time // when one of its datagrams was last known to be lost, and not refused
 	isReady  bool
@@ -214,17 +213,21 @@ func (p *Pusher) Close() {
 	p.link.Wait()
 }
 
-// Push queues a frame behind its gateway's others, and returns at once.
-func (p *Pusher) Push(gateway uint64, f Outbound) { p.enqueue(queued{Outbound: f, gateway: gateway}) }
+// Rank says which of a gateway's frames go first.
+type Rank int
 
-// PushBacklog is Push for a frame that gives way to all that are not backlog.
-func (p *Pusher) PushBacklog(gateway uint64, f Outbound) {
-	p.enqueue(queued{Outbound: f, gateway: gateway, backlog: true})
-}
+// A frame gives way to all of an earlier rank.
+const (
+	Fleeting Rank = iota // it is lost if it waits
+	Live
+	Backlog
+	ranks
+)
 
-func (p *Pusher) enqueue(f queued) {
+// Push queues a frame behind its gateway's others of that rank, and returns at once.
+func (p *Pusher) Push(gateway uint64, rank Rank, f Outbound) {
 	p.mu.Lock()
-	p.inbox = append(p.inbox, f)
+	p.inbox = append(p.inbox, queued{Outbound: f, gateway: gateway, rank: rank})
 	p.mu.Unlock()
 	select {
 	case p.wake <- struct{}{}:
@@ -254,6 +257,9 @@ func (p *Pusher) Introduce(gateways []uint64) {
 
 // Patience is how long a datagram now waits for its answer.
 func (p *Pusher) Patience() time.Duration { return p.link.Patience(p.ResendAfter) }
+
+// AnsweredAt is when the server last acknowledged anything, or the zero time.
+func (p *Pusher) AnsweredAt() time.Time { return *p.lastAck.Load() }
 
 // AnsweredSince reports whether the server has acknowledged anything since a time.
 func (p *Pusher) AnsweredSince(t time.Time) bool { return p.lastAck.Load().After(t) }
@@ -310,10 +316,7 @@ func (p *Pusher) takeInbox() {
 			g = &gateway{eui: f.gateway, pace: newPace(p.GatewayRate)}
 			p.gateways[f.gateway] = g
 		}
-		queue := &g.queue
-		if f.backlog {
-			queue = &g.backlog
-		}
+		queue := &g.queues[f.rank]
 		if *queue = append(*queue, f); g.ignored() {
 			tellIgnored((*queue)[len(*queue)-1:])
 		} else if g.isStuck() {
@@ -332,8 +335,18 @@ func tellIgnored(frames []queued) {
 	}
 }
 
+// next returns the queue whose turn it is, or nil if all are empty.
+func (g *gateway) next() *[]queued {
+	for rank := range g.queues {
+		if len(g.queues[rank]) > 0 {
+			return &g.queues[rank]
+		}
+	}
+	return nil
+}
+
 func (g *gateway) canSend() bool {
-	return len(g.queue)+len(g.backlog) > 0 && g.unready == 0 && g.suspects < maxSuspects && (g.inFlight == 0 || !g.late && g.inFlight < gatewayWindow)
+	return g.next() != nil && g.unready == 0 && g.suspects < maxSuspects && (g.inFlight == 0 || !g.late && g.inFlight < gatewayWindow)
 }
 
 // consider puts a gateway in line, if it has something to send and room for it.
@@ -359,10 +372,7 @@ func (p *Pusher) fill(now time.Time) {
 
 // launch sends as much of a gateway's queue as fits one datagram, up to a number of frames.
 func (p *Pusher) launch(g *gateway, most int, now time.Time) {
-	d, queue := &flight{gateway: g}, &g.queue
-	if len(g.queue) == 0 {
-		queue = &g.backlog
-	}
+	d, queue := &flight{gateway: g}, g.next()
 	for bytes := 0; len(*queue) > 0 && len(d.frames) < most; (*queue)[0], *queue = (queued{}), (*queue)[1:] {
 		if f := (*queue)[0]; f.Wanted(now) {
 			if !f.Ready(now) {
@@ -518,14 +528,16 @@ func (p *Pusher) resendOverdue(now time.Time) {
 			p.judge(g, d, now)
 		}
 		if g.ignored() {
-			g.queue, g.backlog = slices.DeleteFunc(g.queue, unwanted), slices.DeleteFunc(g.backlog, unwanted)
 			tellIgnored(d.frames)
-			tellIgnored(g.queue)
-			tellIgnored(g.backlog)
+			for rank := range g.queues {
+				g.queues[rank] = slices.DeleteFunc(g.queues[rank], unwanted)
+				tellIgnored(g.queues[rank])
+			}
 		} else if g.isStuck() {
 			tellDelayed(d.frames)
-			tellDelayed(g.queue)
-			tellDelayed(g.backlog)
+			for _, queue := range g.queues {
+				tellDelayed(queue)
+			}
 		}
 		if len(d.frames) == 0 {
 			p.retire(d)

@@ -47,7 +47,7 @@ func TestAFrameThatTheServerCannotParseHoldsUpNoOther(t *testing.T) {
 		frames = append(frames, frameAt(tmst+1, `"chan":1`))
 	}
 	for i, f := range frames {
-		if p.Push(7, f); i == 10 { // the first share a datagram with the odd ones, and the rest come behind it
+		if p.Push(7, Live, f); i == 10 { // the first share a datagram with the odd ones, and the rest come behind it
 			time.Sleep(200 * time.Millisecond)
 		}
 	}
@@ -71,7 +71,7 @@ func TestAnIgnoredGatewaysFrameIsNotGivenUp(t *testing.T) {
 	p, server := startPusher(t)
 	server.Ignore(7)
 	f := frameAt(1, `"chan":1`)
-	p.Push(7, f)
+	p.Push(7, Live, f)
 	await.Until(t, "some tries", func() bool { return server.Record().Unheard >= 5 })
 	server.Ignore()
 	await.Until(t, "the answer", func() bool { return f.acked.Load() > 0 })
@@ -95,7 +95,7 @@ func TestAnOddGatewaysFramesAreStrippedAtOnce(t *testing.T) {
 		var frames []*testFrame
 		for tmst := range count {
 			frames = append(frames, frameAt(tmst, semtechtest.OddMember))
-			p.Push(7, countedFrame{frames[tmst], &tries})
+			p.Push(7, Live, countedFrame{frames[tmst], &tries})
 		}
 		await.Until(t, "the answers", func() bool {
 			return !slices.ContainsFunc(frames, func(f *testFrame) bool { return f.acked.Load() == 0 })
@@ -119,7 +119,7 @@ func TestAFrameThatTheServerCannotConvertTakesNoOtherWithIt(t *testing.T) {
 		}
 	}
 	for _, f := range frames {
-		p.Push(7, f)
+		p.Push(7, Live, f)
 	}
 	await.Until(t, "every answer", func() bool {
 		return !slices.ContainsFunc(frames, func(f *testFrame) bool { return f.acked.Load() == 0 })
@@ -161,7 +161,7 @@ func TestLossGivesNoFrameUp(t *testing.T) {
 		began := time.Now() // all its strikes would take a tenth of the time
 		p := startLossyServer(t, func(d Datagram) bool { return len(d.JSON) < 50 || time.Since(began) > 3*time.Second })
 		f := frameAt(1000, `"chan":1`)
-		p.Push(7, f)
+		p.Push(7, Live, f)
 		if awaitEnds(t, []*testFrame{f}); f.refused.Load() > 0 {
 			t.Error("it was given up")
 		}
@@ -174,7 +174,7 @@ func TestLossGivesNoFrameUp(t *testing.T) {
 		p = startLossyServer(t, func(d Datagram) bool {
 			if <-ready; hasUnlucky(d) {
 				tries++
-				p.Push(7, frameAt(uint32(tries), `"chan":1`))
+				p.Push(7, Live, frameAt(uint32(tries), `"chan":1`))
 				return tries > 2*giveUpAfter
 			}
 			again := seen[d.Token]
@@ -183,7 +183,7 @@ func TestLossGivesNoFrameUp(t *testing.T) {
 		})
 		close(ready)
 		f := frameAt(1000, `"chan":1`)
-		p.Push(7, f)
+		p.Push(7, Live, f)
 		if awaitEnds(t, []*testFrame{f}); f.refused.Load() > 0 {
 			t.Error("it was given up")
 		}
