@@ -44,11 +44,11 @@ type backupsSetupCmd struct {
 	shelfArg
 	NewKey    string        `xor:"key" type:"path" placeholder:"FILE" help:"Make a key for the backups, and write it to this new file. Only a restore needs it."`
 	Recipient string        `xor:"key" placeholder:"age1pq1..." help:"A post-quantum age public key of your own, instead. With neither flag, the backups keep their key."`
-	Every     time.Duration `placeholder:"15m" help:"How often to take one. Without it, they keep their interval."`
+	Every     time.Duration `placeholder:"5m" help:"How often to take one. Without it, they keep their interval."`
 }
 
 func (c *backupsSetupCmd) Run(ctx context.Context) error {
-	const usual, longest, remembered = 15 * time.Minute, 12 * time.Hour, 50 * time.Minute
+	const longest = 12 * time.Hour
 	if c.Every != 0 && (c.Every < time.Second || c.Every > longest) {
 		return errors.New("--every must be from 1s to 12h, since a backup is kept for under a day")
 	}
@@ -70,7 +70,7 @@ func (c *backupsSetupCmd) Run(ctx context.Context) error {
 		} else if !topology.Has(top, levels.ScheduledBackups) {
 			return errors.New("backups can be scheduled only once the upgrade is final: see 'reweave cluster finalize'")
 		}
-		every := cmp.Or(c.Every, time.Duration(top.Backups.GetEveryS())*time.Second, usual).Truncate(time.Second)
+		every := cmp.Or(c.Every, time.Duration(top.Backups.GetEveryS())*time.Second, backup.UsualInterval).Truncate(time.Second)
 		recipient, kept := strings.TrimSpace(c.Recipient), ""
 		if recipient == "" && c.NewKey == "" {
 			if kept = top.Backups.GetRecipient(); kept == "" {
@@ -105,8 +105,8 @@ func (c *backupsSetupCmd) Run(ctx context.Context) error {
 			}
 		}
 		fmt.Printf("A backup is due every %v, and %s has the sealed authority. From now on an erasure is complete only while this runs:\n  reweave backups run --credential %s %[2]s\n", every, shelf, credential)
-		if every > remembered {
-			fmt.Println("Warning: a station remembers only its last hour, so at this interval the loss of every disk can lose readings.")
+		if every > backup.UsualInterval {
+			fmt.Printf("Warning: a station remembers an hour at most, and a small and busy one nine minutes, so the loss of every disk can lose readings. `--every %v` is safe.\n", backup.UsualInterval)
 		}
 		return nil
 	})

@@ -19,6 +19,10 @@ import (
 	"fernmoor.example/reweave/internal/store/envelope"
 )
 
+// UsualInterval is how often backups are taken by default. What stations remember must reach back to the start of the last good one,
+// and the smallest busy gateway remembers nine minutes. That leaves three for taking a backup, and one for the clocks.
+const UsualInterval = 5 * time.Minute
+
 // SetUp schedules a cluster's backups. The shelf gets the sealed authority first, since no backup could be restored without that.
 // Its label changes last, so that the backups go on as they were if the cluster refuses.
 // The authority must have chosen the key.
