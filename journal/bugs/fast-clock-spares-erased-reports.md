@@ -1,11 +1,16 @@
-# A clock that is ahead lets late reports past an erasure
+# A clock that is ahead let late reports past an erasure
 
-**Found** by a model, in the manual's own caveats, and as the cause of [a simulated leak](erasure-takes-heirs-reports.md). It is open.
+**Found** by a model, in the manual's own caveats, and as the cause of [a simulated leak](erasure-takes-heirs-reports.md).
 
-**How it shows.** One node's clock is 13 minutes ahead. A report that was heard a minute before an erasure comes after it, and is delivered once the meter is registered again.
+**How it showed.** One node's clock was 13 minutes ahead. A report that was heard a minute before an erasure came after it, and was delivered once the meter was registered again.
 
-**Cause.** A leader erases a late report only if every clock agrees that it came first. The fast one says that the erasure is 13 minutes older.
+**Cause.** A leader erased a late report only if every clock agreed that it came first. The fast one said that the erasure was 13 minutes older.
 
-**Why it stays.** The nodes see the same if that clock is right, and the others were set back during an outage. Going by the middle clock would then erase a returned meter's backlog, which widens `all-clocks-set-back` from all nodes to two.
+**Why it first stayed.** The nodes see the same if that clock is right, and the others were set back during an outage. No rule serves both. But that takes an outage and two wrong clocks, where the leak took one wrong clock and nothing else.
 
-**Test.** The expected failure in `TestALateReportIsErasedThoughOneClockIsFarAhead` in `internal/core/shard`.
+**Fix.** The leader goes by the latest time that two nodes have reached. A review had proposed the middle clock, which is the same for three nodes. For five or more it would let a majority of slow clocks cost a returned meter its backlog, whereas two right clocks are now enough in any cluster.
+That alone left a second way. A node dates reports by its own clock unless that is over 10 s off, so one that is 5 s ahead stamped reports from the last 5 s before an erasure as later. The leader now takes that lead off, and stores the mended time with a report that it flags.
+
+**Cost.** `all-clocks-set-back` now needs all clocks but one. While only two nodes run, the later one counts, as before.
+
+**Tests.** `simulation.TestOneFastClockSparesNoErasedReport`, `shard.TestALateReportIsErasedThoughItsSendersClockIsAhead` and `mesh.TestOneClockThatIsAheadIsNotTheLatest`.

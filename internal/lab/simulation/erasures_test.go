@@ -180,9 +180,22 @@ func (c *cluster) datedBefore(tx *transmission, on time.Duration) bool {
 	})
 }
 
+func TestAnErasureTakesTheReportsThatAreOnTheirWay(t *testing.T) { eraseAheadOfReports(t, 0) }
+
+func TestOneFastClockSparesNoErasedReport(t *testing.T) {
+	for _, ahead := range []time.Duration{5 * time.Second, 13 * time.Minute} {
+		t.Run(ahead.String(), func(t *testing.T) { eraseAheadOfReports(t, ahead) })
+	}
+}
+
 // The stations keep frames from before each erasure until its meter is registered again, and some are sent twice.
-func TestAnErasureTakesTheReportsThatAreOnTheirWay(t *testing.T) {
+func eraseAheadOfReports(t *testing.T, oneClockAhead time.Duration) {
 	scenario(t, 50, func(s *shape) { s.nodes, s.shards, s.usualSync, s.rate, s.clocksAgree = 3, 2, ms, 5, true }, func(c *cluster) {
+		if excused := c.worstSkew; oneClockAhead > 0 {
+			c.anyMachine().stepClock(oneClockAhead)
+			c.worstSkew = excused
+			c.wait(time.Second)
+		}
 		for round := range 8 {
 			k := c.newCohort(6)
 			c.do("a meter that returns", func() {

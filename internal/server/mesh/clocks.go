@@ -56,13 +56,15 @@ func (m *Mesh) OwnTime(peer uint32, reading time.Duration) time.Duration {
 	return now
 }
 
-// TimesOfDay returns the earliest and the latest that this node and the peers which it hears show now.
+// TimesOfDay returns the earliest that this node and the peers which it hears show now, and the latest that two of them have reached.
+// So one clock that is ahead moves neither, unless there is only one other.
 func (m *Mesh) TimesOfDay() (earliest, latest time.Time) {
-	wall, least, most := m.cfg.Process.Wall().Round(0), time.Duration(0), time.Duration(0)
+	wall, all := m.cfg.Process.Wall().Round(0), make([]time.Duration, 1, 16)
 	for ahead := range m.peersAhead(wall) {
-		least, most = min(least, ahead), max(most, ahead)
+		all = append(all, ahead)
 	}
-	return wall.Add(least), wall.Add(most)
+	slices.Sort(all)
+	return wall.Add(all[0]), wall.Add(all[max(len(all)-2, len(all)/2)])
 }
 
 // Behind returns how far this node's time of day lies behind the middle one of those, or the later of two.

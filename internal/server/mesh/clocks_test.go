@@ -56,3 +56,24 @@ func TestOnlyThePeersThatWereHeardSinceAStepOfTheClockOutvoteIt(t *testing.T) {
 		}
 	}
 }
+
+func TestOneClockThatIsAheadIsNotTheLatest(t *testing.T) {
+	for _, c := range []struct {
+		peersAhead []time.Duration
+		want       time.Duration
+	}{
+		{nil, 0}, {[]time.Duration{time.Hour}, time.Hour}, {[]time.Duration{0, time.Hour}, 0}, {[]time.Duration{-time.Hour, -time.Hour}, -time.Hour},
+		{[]time.Duration{-time.Hour, -time.Hour, -time.Hour, 0}, 0},
+	} {
+		own := &stoppedClocks{now: time.Minute, wall: time.Unix(50_000, 0)}
+		m, links := New(Config{Process: own}), map[uint32]*link{}
+		m.links.Store(&links)
+		for peer, ahead := range c.peersAhead {
+			links[uint32(peer)] = &link{mesh: m}
+			links[uint32(peer)].hear(appendClocks(time.Hour, own.wall.Add(ahead)))
+		}
+		if _, latest := m.TimesOfDay(); latest.Sub(own.wall) != c.want {
+			t.Errorf("with peers %v ahead, the latest is %v ahead", c.peersAhead, latest.Sub(own.wall))
+		}
+	}
+}

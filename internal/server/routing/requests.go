@@ -122,7 +122,7 @@ func errNoLeader(group int) error {
 	return status.Errorf(codes.Unavailable, "group %d has no leader that answers: try again", group)
 }
 
-// LatestUnixMs returns the latest time of day that any node shows.
+// LatestUnixMs returns the latest time of day that two nodes have reached.
 func (r *Router) LatestUnixMs() int64 {
 	_, latest := r.mesh.TimesOfDay()
 	return latest.UnixMilli()
