@@ -2,7 +2,7 @@
 // only sign that a wrong AppSKey gives: a frame's tag depends on the network key alone.
 //
 // Real payloads show order in one of two ways. Most have several zero bytes, and the rest
-// repeat some bytes of the meter's last payload. The first test needs no memory, so only
+// repeat some bytes of the meter's last payload, or one byte always. The first test needs no memory, so only
 // the meters that fail it are watched, a bounded number at a time. The journal's
 // wrong-app-keys.md has the options and their costs.
 package garble
@@ -11,6 +11,7 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -78,6 +79,16 @@ type meter struct {
 	others  uint8
 	// Since it was last judged:
 	pairs, compared, repeated uint16
+	varied                    [4]uint64 // a bit for each place in the payload
+}
+
+// hasConstantByte is proof enough after leastPairs, however long the payload is. Meters that encrypt a second time behind a clear header show no more order than that.
+func (m *meter) hasConstantByte() bool {
+	varied := 0
+	for _, word := range m.varied {
+		varied += bits.OnesCount64(word)
+	}
+	return varied < min(len(m.last), 64*len(m.varied))
 }
 
 // Observe takes a delivered reading, and copies what it needs.
@@ -168,17 +179,20 @@ func (w *Watch) compare(now time.Duration, m *meter, r *Reading, thinned bool) {
 	for i, b := range r.Payload {
 		if b == m.last[i] {
 			m.repeated++
+		} else {
+			m.varied[uint8(i)/64] |= 1 << (i % 64)
 		}
 	}
 	m.heardAt, m.others, m.pairs, m.compared = now, 0, m.pairs+1, m.compared+uint16(copy(m.last, r.Payload))
 	t := m.of
 	switch {
-	case int(m.repeated)*orderlyShare > max(int(m.compared), leastBytes, leastPairs*len(m.last)):
+	case int(m.repeated)*orderlyShare > max(int(m.compared), leastBytes, leastPairs*len(m.last)),
+		m.pairs >= leastPairs && m.hasConstantByte():
 		t.count(&t.repeating, m.pairs+1)
 		w.Forget(r.Session)
 	case m.pairs >= leastPairs && m.compared >= leastBytes:
 		t.count(&t.random, m.pairs)
-		m.pairs, m.compared, m.repeated = 0, 0, 0
+		m.pairs, m.compared, m.repeated, m.varied = 0, 0, 0, [4]uint64{}
 		if _, known := t.meters[r.Session]; thinned || !known && w.random >= mostWatched/2 {
 			w.Forget(r.Session)
 		} else if !known {

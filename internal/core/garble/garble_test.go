@@ -75,6 +75,20 @@ func TestOnlyTheMetersWithRandomPayloadsAreNamed(t *testing.T) {
 	}
 }
 
+func TestAClearHeaderOfAnyShareShowsOrder(t *testing.T) {
+	for _, constant := range []int{1, 2, 4, 9} {
+		for _, length := range []int{17, 37, 53, 101, 222} {
+			sealed := func(source *rand.ChaCha8, _ uint64, payload []byte) {
+				random(source, 0, payload)
+				copy(payload[1:], "\x7a\x00\x60\x05\x44\x01\x06\x2c\x2d"[:constant])
+			}
+			t.Run(fmt.Sprint(constant, " of ", length), func(t *testing.T) {
+				wantNamed(t, newFleet(length).rounds(12, 1000, sealed, 17, 900), 17, 900)
+			})
+		}
+	}
+}
+
 func TestATypeWhosePayloadsAllLookRandomIsNotOrderly(t *testing.T) {
 	f := newFleet(40)
 	for range 10 {
