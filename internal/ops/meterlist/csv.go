@@ -23,18 +23,10 @@ type table struct {
 
 var errNoHeader = errors.New("no header found")
 
-var errWorkbook = errors.New("this is a workbook or an archive: save the sheet as CSV")
-
-func isWorkbook(start []byte) bool {
-	return bytes.HasPrefix(start, []byte("PK\x03\x04")) || bytes.HasPrefix(start, []byte("\xd0\xcf\x11\xe0"))
-}
-
 // findHeader reads up to the header, which has the key column among others, and also shows the separator.
 func findHeader(r *bufio.Reader, key column) (*table, error) {
 	start, err := r.Peek(r.Size())
-	if isWorkbook(start) {
-		return nil, errWorkbook
-	} else if err != nil && !errors.Is(err, io.EOF) {
+	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
 	text, goesOn := string(start), err == nil

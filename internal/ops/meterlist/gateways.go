@@ -58,12 +58,14 @@ type gatewayRow struct {
 }
 
 func readGateways(r io.Reader, need Addresses) (Gateways, error) {
-	raw, err := io.ReadAll(io.LimitReader(decoded(r), maxGatewayListBytes+1))
+	text, err := decoded(r)
+	if err != nil {
+		return nil, err
+	}
+	raw, err := io.ReadAll(io.LimitReader(text, maxGatewayListBytes+1))
 	switch {
 	case err != nil:
 		return nil, err
-	case isWorkbook(raw):
-		return nil, errWorkbook
 	case len(raw) > maxGatewayListBytes:
 		return nil, fmt.Errorf("over %d MiB is too much for a list of gateways", maxGatewayListBytes>>20)
 	}

@@ -7,7 +7,6 @@
 package meterlist
 
 import (
-	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
@@ -15,9 +14,6 @@ import (
 	"io"
 	"iter"
 	"slices"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
@@ -83,14 +79,13 @@ type row struct {
 	err   error
 }
 
-// decoded returns a file's text, in a buffer that holds a whole row.
-func decoded(r io.Reader) *bufio.Reader {
-	return bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), maxRowBytes)
-}
-
 // scan calls visit for each row, until it returns false.
 func (l *List) scan(r io.Reader, visit func(row) bool) error {
-	text, dev := decoded(r), newDevice()
+	text, err := decoded(r)
+	if err != nil {
+		return err
+	}
+	dev := newDevice()
 	if isJSON(text) {
 		l.unit = "device"
 		return scanJSON(text, l.defaults.IDColumn, func(number int, cells []string, err error) bool {

@@ -37,7 +37,11 @@ func (r Rules) Has(deviceType string) bool { return r.of(deviceType) != nil }
 // ReadRules reads a CSV file with a type and its settings in each row.
 // An empty cell leaves a setting as d has it.
 func ReadRules(r io.Reader, d Defaults) (Rules, error) {
-	t, err := findHeader(decoded(r), deviceType)
+	text, err := decoded(r)
+	if err != nil {
+		return nil, err
+	}
+	t, err := findHeader(text, deviceType)
 	if errors.Is(err, errNoHeader) || err == nil && !t.has(profile) {
 		return nil, fmt.Errorf("%w: a line near the top must name the columns type and profile", errNoHeader)
 	} else if err != nil {
