@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -70,6 +71,16 @@ func (b *bucket) failed(err error) error {
 		err = fs.ErrNotExist
 	}
 	return fmt.Errorf("%s: %w", b.address, err)
+}
+
+// failedOn lets the list settle whether a file is missing. Servers say so in many ways, and S3 answers 403 to keys that may list only the prefix.
+func (b *bucket) failedOn(ctx context.Context, name string, err error) error {
+	if refusal := minio.ToErrorResponse(err); refusal.StatusCode != 0 && refusal.Code != minio.NoSuchKey {
+		if files, unlisted := b.List(ctx); unlisted == nil && !slices.ContainsFunc(files, func(f File) bool { return f.Name == name }) {
+			err = fs.ErrNotExist
+		}
+	}
+	return b.failed(err)
 }
 
 func (b *bucket) Put(ctx context.Context, name string, fill func(io.Writer) error) error {
@@ -160,7 +171,7 @@ func trickle(ahead *bytes.Buffer, content io.Reader) (stop func() error) {
 func (b *bucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
 	info, err := b.client.StatObject(ctx, b.name, b.prefix+name, minio.StatObjectOptions{})
 	if err != nil {
-		return nil, b.failed(err)
+		return nil, b.failedOn(ctx, name, err)
 	}
 	return io.NopCloser(bufio.NewReaderSize(io.NewSectionReader(object{ctx, b, info}, 0, info.Size), int(min(info.Size, partBytes)))), nil
 }
@@ -193,7 +204,9 @@ func (o object) ReadAt(p []byte, offset int64) (n int, err error) {
 
 func (b *bucket) List(ctx context.Context) (files []File, _ error) {
 	for o := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix}) {
-		if o.Err != nil {
+		if len(files) == 0 && minio.ToErrorResponse(o.Err).Code == minio.NoSuchKey { // from a server for which the prefix is a folder
+			break
+		} else if o.Err != nil {
 			return nil, b.failed(o.Err)
 		}
 		if name := strings.TrimPrefix(o.Key, b.prefix); name != "" && !strings.HasSuffix(name, "/") {
@@ -204,16 +217,31 @@ func (b *bucket) List(ctx context.Context) (files []File, _ error) {
 }
 
 func (b *bucket) Remove(ctx context.Context, name string) error {
-	return b.failed(b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{}))
+	err := b.failedOn(ctx, name, b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{}))
+	if errors.Is(err, fs.ErrNotExist) { // which S3 itself calls a success
+		return nil
+	}
+	return err
 }
 
 func (b *bucket) Tidy(ctx context.Context, abandoned func(File) bool) (err error) {
 	for upload := range b.client.ListIncompleteUploads(ctx, b.name, b.prefix, false) {
-		if upload.Err != nil {
-			err = errors.Join(err, upload.Err)
-		} else if abandoned(File{Name: strings.TrimPrefix(upload.Key, b.prefix)}) {
-			err = errors.Join(err, minio.Core{Client: b.client}.AbortMultipartUpload(ctx, b.name, upload.Key, upload.UploadID))
+		failure := upload.Err
+		if failure == nil && abandoned(File{Name: strings.TrimPrefix(upload.Key, b.prefix)}) {
+			failure = minio.Core{Client: b.client}.AbortMultipartUpload(ctx, b.name, upload.Key, upload.UploadID)
 		}
+		if saysNoUpload(failure) { // unless it is the bucket that is missing
+			if _, unlisted := b.List(ctx); unlisted == nil {
+				continue
+			}
+		}
+		err = errors.Join(err, failure)
 	}
 	return b.failed(err)
+}
+
+// saysNoUpload knows the answers that servers give in place of an empty list of uploads. io.EOF is of an empty body.
+func saysNoUpload(err error) bool {
+	answer := minio.ToErrorResponse(err)
+	return answer.Code == minio.NoSuchUpload || answer.StatusCode == http.StatusNotFound || answer.StatusCode == http.StatusNoContent || errors.Is(err, io.EOF) && !errors.As(err, new(*url.Error))
 }
