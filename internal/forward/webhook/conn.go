@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -53,7 +55,8 @@ func (c *conn) Send(ctx context.Context, items []*forward.Item) error {
 	began := time.Now()
 	var all errgroup.Group // no failure cuts another request short, which would put it in doubt
 	var failed atomic.Bool // otherwise than by a refusal for now
-	for _, batch := range batches {
+	for i, batch := range slices.SortedFunc(maps.Values(batches), func(a, b []*forward.Item) int { return len(b) - len(a) }) {
+		alone := i == 0 && c.sizes.isUntried(size{readings: len(batch)}) // or a size that is too large could put every batch in doubt
 		all.Go(func() error {
 			err := c.deliver(ctx, batch)
 			if err != nil && !errors.As(err, new(*forward.BusyError)) {
@@ -61,6 +64,9 @@ func (c *conn) Send(ctx context.Context, items []*forward.Item) error {
 			}
 			return err
 		})
+		if alone && all.Wait() != nil {
+			break
+		}
 	}
 	err, largest := all.Wait(), 0
 	for _, batch := range batches {
@@ -71,7 +77,7 @@ func (c *conn) Send(ctx context.Context, items []*forward.Item) error {
 	if time.Since(began) < growWithin {
 		c.size = max(c.size, 2*largest)
 	}
-	c.size = min(max(c.size, min(largest, 1)), int(c.limit.Load()))
+	c.size = min(max(c.size, min(largest, 1)), c.sizes.limit())
 	c.tookSome = c.tookSome || largest > 0
 	if c.resumed.Store(nil); err == nil {
 		return nil
@@ -93,6 +99,7 @@ func (c *conn) offer(ctx context.Context, batch []*forward.Item) answer {
 	switch {
 	case a.fate == forward.Delivered:
 		c.tookAt.Store(time.Now().UnixNano())
+		c.sizes.noteTaken(a.size)
 	case a.busyFor > 0:
 		c.keepQuiet(a.busyFor)
 		a.err = &forward.BusyError{Refusal: a.err, For: a.busyFor}
@@ -101,34 +108,52 @@ func (c *conn) offer(ctx context.Context, batch []*forward.Item) answer {
 	case a.status == http.StatusServiceUnavailable && c.config.DiscardsRepeats:
 		c.refused.Store(true)
 	}
-	return a
-}
-
-// deliver sets the fates of a batch. It gives them back rather than wait long for a busy receiver.
-func (c *conn) deliver(ctx context.Context, batch []*forward.Item) error {
-	giveBackAt := time.Now().Add(forward.TrustedFor)
-	a := c.offer(ctx, batch)
-	for a.busyFor > 0 && a.busyFor < time.Until(giveBackAt) && sleep(ctx, a.busyFor) == nil {
-		a = c.offer(ctx, batch)
-	}
 	if a.fate == forward.Unsure && c.config.DiscardsRepeats {
 		a.fate = forward.Unsent
 	}
-	for _, p := range batch {
-		p.SetFate(a.fate)
-	}
-	if a.status == http.StatusRequestEntityTooLarge && len(batch) > 1 {
-		half := len(batch) / 2
-		c.limit.Store(min(c.limit.Load(), int32(half))) // a race leaves it higher, and the next refusal mends that
-		if err := c.deliver(ctx, batch[:half]); err != nil {
-			return err
+	return a
+}
+
+// deliver sets the fates of a batch, which it cuts as small as the receiver needs.
+func (c *conn) deliver(ctx context.Context, batch []*forward.Item) error {
+	for len(batch) > 0 {
+		a := c.deliverStart(ctx, batch[:min(len(batch), c.sizes.limit())])
+		for _, p := range batch[:a.size.readings] {
+			p.SetFate(a.fate)
 		}
-		return c.deliver(ctx, batch[half:])
+		if a.fate == forward.Unsure {
+			return fmt.Errorf("%w, so %d readings are in doubt", a.err, a.size.readings)
+		} else if a.err != nil {
+			return a.err
+		}
+		batch = batch[a.size.readings:]
 	}
-	if a.fate == forward.Unsure {
-		return fmt.Errorf("%w, so %d readings are in doubt", a.err, len(batch))
+	return nil
+}
+
+// deliverStart returns the answer to a batch, or to its start. It gives up rather than wait long for a busy receiver.
+// A batch was too large if its first half is taken just after it was turned down. One that is in doubt cannot be put to that test.
+func (c *conn) deliverStart(ctx context.Context, batch []*forward.Item) answer {
+	giveBackAt, waited := time.Now().Add(forward.TrustedFor), false
+	a := c.offer(ctx, batch)
+	for a.busyFor > 0 && a.busyFor < time.Until(giveBackAt) && sleep(ctx, a.busyFor) == nil {
+		a, waited = c.offer(ctx, batch), true
 	}
-	return a.err
+	for ctx.Err() == nil && (a.busyFor == 0 || waited) && c.mayBeTooLarge(a) {
+		readings := a.size.readings
+		if a.fate == forward.Unsure {
+			c.sizes.noteTooLarge(readings)
+			break
+		}
+		if a = c.offer(ctx, batch[:readings/2]); a.fate == forward.Delivered {
+			c.sizes.noteTooLarge(readings)
+		}
+	}
+	return a
+}
+
+func (c *conn) mayBeTooLarge(a answer) bool {
+	return a.fate != forward.Delivered && !a.heldBack && (c.sizes.isUntried(a.size) || a.status == http.StatusRequestEntityTooLarge && a.size.readings > 1)
 }
 
 // Alive never ends, since only a request can tell.

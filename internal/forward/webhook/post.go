@@ -34,14 +34,16 @@ func isErased(p *forward.Item) bool { return p.Reading.Erased }
 
 // answer is what became of one request.
 type answer struct {
-	fate    forward.Fate
-	status  int
-	busyFor time.Duration // if it was refused for now
-	err     error         // unless it was delivered
+	fate     forward.Fate
+	status   int
+	busyFor  time.Duration // if it was refused for now
+	err      error         // unless it was delivered
+	size     size
+	heldBack bool // by the forwarder itself
 }
 
 // post follows no redirect, which would hand readings to a host that the operator did not name.
-func (r *Receiver) post(ctx context.Context, batch []*forward.Item) answer {
+func (r *Receiver) post(ctx context.Context, batch []*forward.Item) (a answer) {
 	ctx, cancel := context.WithTimeoutCause(ctx, answerWithin, errors.New("no answer in 2 minutes"))
 	defer cancel()
 	body := &upload{all: r.encode(batch), mayLeave: func() error {
@@ -53,6 +55,7 @@ func (r *Receiver) post(ctx context.Context, batch []*forward.Item) answer {
 		}
 		return errErased
 	}}
+	defer func() { a.size = size{len(batch), len(body.all)} }()
 	request, err := r.request(ctx, body)
 	if err != nil {
 		return answer{fate: forward.Unsent, err: err}
@@ -61,7 +64,7 @@ func (r *Receiver) post(ctx context.Context, batch []*forward.Item) answer {
 	if err != nil && body.stop() {
 		return answer{fate: forward.Unsure, err: err}
 	} else if err != nil {
-		return answer{fate: forward.Unsent, err: cmp.Or(body.heldBack, err)}
+		return answer{fate: forward.Unsent, err: cmp.Or(body.heldBack, err), heldBack: body.heldBack != nil}
 	}
 	defer body.stop() // an answer can come early, and the transport must not touch the batch afterwards
 	defer response.Body.Close()

@@ -20,8 +20,6 @@ import (
 )
 
 const (
-	// largestBatch keeps a request under nginx's default limit of 1 MB, with usual readings.
-	largestBatch = 1000
 	// shortestSecret is 24 bytes in base64, the least that Standard Webhooks allows.
 	shortestSecret = 32
 	// A request that meets a server's closing of an idle connection is in doubt. Gunicorn, the quickest of the usual ones, waits 2 s.
@@ -49,8 +47,8 @@ type Receiver struct {
 	host      string
 	signer    *standardwebhooks.Webhook
 	transport *http.Transport
-	sockets   *sockets     // the transport's
-	limit     atomic.Int32 // on the readings of a batch; it falls when one is too large
+	sockets   *sockets // the transport's
+	sizes     sizes
 	quietTill atomic.Int64 // Unix nanoseconds, as the receiver has asked
 	tookAt    atomic.Int64 // the same, when it last took readings
 	// resumed is the size of the next connection's batches, or nil unless the last was refused. An empty batch would then take the
@@ -91,7 +89,7 @@ func New(config Config) (*Receiver, error) {
 	anew.DialContext, anew.TLSHandshakeTimeout = (&net.Dialer{Timeout: forward.ReachWithin}).DialContext, forward.ReachWithin
 	r := &Receiver{config: config, host: target.Host, signer: signer, transport: transport, sockets: opened}
 	r.anew = &Receiver{config: config, host: r.host, signer: signer, transport: anew}
-	r.limit.Store(largestBatch)
+	r.sizes.ceiling = largestBatch
 	return r, nil
 }
 
@@ -134,6 +132,7 @@ func (r *Receiver) Connect(ctx context.Context) (forward.Conn, error) {
 		r.hangUp()
 		return nil, a.err
 	}
+	r.sizes.forgetTaken()
 	return &conn{Receiver: r}, nil
 }
 
