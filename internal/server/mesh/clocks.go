@@ -12,6 +12,9 @@ import (
 // mostDrift is one part in how many two monotonic clocks may differ in rate. NTP slews each by at most half of that.
 const mostDrift = 1000
 
+// leastStep is far above a slew between two messages, and far below what outvotes a clock.
+const leastStep = time.Second
+
 // peerClock is what one connection has shown of a peer's clocks. A message's delay can only make
 // them seem earlier than they are, so the quickest message counts, and every reading is a lower bound.
 type peerClock struct {
@@ -20,8 +23,8 @@ type peerClock struct {
 	// ahead is its monotonic clock less this node's, and zero its time of day when that clock began.
 	ahead time.Duration
 	zero  time.Time
-	// ownZero is this node's zero as of heardAt.
-	ownZero time.Time
+	// slept is how long this machine had been suspended as of heardAt.
+	slept time.Duration
 }
 
 const clocksBytes = 17
@@ -30,13 +33,13 @@ func appendClocks(now time.Duration, wall time.Time) []byte {
 	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64([]byte{clocks}, uint64(now)), uint64(wall.UnixNano()))
 }
 
-func (c *peerClock) hear(now time.Duration, wall time.Time, body []byte) {
+func (c *peerClock) hear(now, slept time.Duration, body []byte) {
 	sent := time.Duration(binary.LittleEndian.Uint64(body[1:]))
 	ahead := sent - now
 	if c.known {
 		ahead = max(ahead, c.ahead-(now-c.heardAt)/mostDrift)
 	}
-	*c = peerClock{true, now, ahead, time.Unix(0, int64(binary.LittleEndian.Uint64(body[9:]))).Add(-sent), wall.Round(0).Add(-now)}
+	*c = peerClock{true, now, ahead, time.Unix(0, int64(binary.LittleEndian.Uint64(body[9:]))).Add(-sent), slept}
 }
 
 func (l *link) peerClock() peerClock {
@@ -82,21 +85,30 @@ func (m *Mesh) Behind() time.Duration {
 // far from that on one side. It then returns the middle one, or the nearer of two.
 func (m *Mesh) AgreedTime() time.Time {
 	wall := m.cfg.Process.Wall()
-	if !m.outvoted.Load() { // as of the last message
+	if time.Duration(m.zeroOf(wall)-m.agreedZero.Load()).Abs() < leastStep {
 		return wall
 	}
 	return wall.Add(m.outvotedBy(wall))
 }
 
-func (m *Mesh) compareClocks() { m.outvoted.Store(m.outvotedBy(m.cfg.Process.Wall()) != 0) }
+// zeroOf changes only when this node's time of day is stepped, or its machine is suspended.
+func (m *Mesh) zeroOf(wall time.Time) int64 { return wall.UnixNano() - int64(m.cfg.Process.Now()) }
 
-// outvotedBy overlooks as much as a slow link can make a peer's clock seem behind. A peer that has not been heard since this
-// node's time of day was stepped counts as agreeing, since the step may have ended a suspension, which makes it seem slow by as much.
+func (m *Mesh) compareClocks() {
+	wall := m.cfg.Process.Wall()
+	if m.outvotedBy(wall) == 0 {
+		m.agreedZero.Store(m.zeroOf(wall))
+	} else {
+		m.agreedZero.Store(0)
+	}
+}
+
+// outvotedBy overlooks as much as a slow link can make a peer's clock seem behind. A peer that has not been
+// heard since this machine was suspended counts as agreeing, since that makes it seem slow by as much.
 func (m *Mesh) outvotedBy(wall time.Time) time.Duration {
-	wall = wall.Round(0)
-	all, ownZero := make([]time.Duration, 1, 16), wall.Add(-m.cfg.Process.Now())
-	for ahead, c := range m.peersAhead(wall) {
-		if c.ownZero.Sub(ownZero).Abs() > timing.Deadline {
+	all, slept := make([]time.Duration, 1, 16), m.cfg.Suspended()
+	for ahead, c := range m.peersAhead(wall.Round(0)) {
+		if slept-c.slept > leastStep {
 			ahead = 0
 		}
 		all = append(all, ahead)

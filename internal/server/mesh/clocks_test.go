@@ -12,7 +12,7 @@ func TestAPeersClockIsReadFromItsQuickestMessage(t *testing.T) {
 	var c peerClock
 	for i, delay := range []time.Duration{300 * time.Millisecond, time.Millisecond, 6 * time.Second} {
 		sent := time.Duration(i) * time.Second
-		c.hear(sent+delay, time.Time{}, appendClocks(sent+ahead, time.Unix(5000, 0).Add(sent+ahead)))
+		c.hear(sent+delay, 0, appendClocks(sent+ahead, time.Unix(5000, 0).Add(sent+ahead)))
 	}
 	if c.ahead > ahead || c.ahead < ahead-10*time.Millisecond || c.zero.Unix() != 5000 {
 		t.Errorf("it is taken to be %v ahead, and to have begun at %d", c.ahead, c.zero.Unix())
@@ -30,11 +30,12 @@ func (c *stoppedClocks) Now() time.Duration { return c.now }
 func (c *stoppedClocks) Wall() time.Time    { return c.wall }
 
 // A machine's monotonic clock stands still while it is suspended, so what its peers said before then seems both recent and slow.
-func TestOnlyThePeersThatWereHeardSinceAStepOfTheClockOutvoteIt(t *testing.T) {
+func TestAStepOfTheClockIsOutvotedAtOnceAndASuspensionNever(t *testing.T) {
 	for _, nodes := range []uint32{3, 4, 5, 9} {
 		for _, suspended := range []bool{true, false} {
 			own, right := &stoppedClocks{now: time.Minute, wall: time.Unix(50_000, 0)}, time.Unix(50_000, 0)
-			m, links := New(Config{Process: own}), map[uint32]*link{}
+			var slept time.Duration
+			m, links := New(Config{Process: own, Suspended: func() time.Duration { return slept }}), map[uint32]*link{}
 			m.links.Store(&links)
 			peersNow := time.Hour
 			hear := func(peer uint32) {
@@ -46,10 +47,13 @@ func TestOnlyThePeersThatWereHeardSinceAStepOfTheClockOutvoteIt(t *testing.T) {
 				hear(peer)
 			}
 			if own.wall = own.wall.Add(time.Hour); suspended {
-				peersNow, right = peersNow+time.Hour, own.wall
+				peersNow, right, slept = peersNow+time.Hour, own.wall, time.Hour
+			}
+			if !m.AgreedTime().Equal(right) {
+				t.Errorf("%d nodes, suspended %t: before any message the time is off by %v", nodes, suspended, m.AgreedTime().Sub(right))
 			}
 			for peer := range nodes - 1 {
-				if hear(peer); (suspended || peer >= nodes/2) && !m.AgreedTime().Equal(right) {
+				if hear(peer); !m.AgreedTime().Equal(right) {
 					t.Errorf("%d nodes, suspended %t: after %d peers' messages the time is off by %v", nodes, suspended, peer+1, m.AgreedTime().Sub(right))
 				}
 			}

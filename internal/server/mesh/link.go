@@ -290,7 +290,7 @@ func (l *link) hear(body []byte) {
 		l.send(0, []byte{echo}, body[1:])
 	case len(body) == clocksBytes && body[0] == clocks:
 		l.mu.Lock()
-		l.clock.hear(l.mesh.cfg.Process.Now(), l.mesh.cfg.Process.Wall(), body)
+		l.clock.hear(l.mesh.cfg.Process.Now(), l.mesh.cfg.Suspended(), body)
 		l.mu.Unlock()
 	case len(body) == 9 && body[0] == echo:
 		// It may answer a probe of this node's last process, on another clock.

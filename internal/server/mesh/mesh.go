@@ -33,6 +33,7 @@ import (
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/suspend"
 )
 
 // Protocol is the ALPN name of a mesh connection.
@@ -51,6 +52,8 @@ type Kind uint8
 type Config struct {
 	// Process defaults to the real one.
 	Process loop.Process
+	// Suspended says how long the machine has been suspended so far. It defaults to the real one's answer.
+	Suspended func() time.Duration
 	// Dial opens an authenticated connection that speaks Protocol.
 	Dial func(ctx context.Context, peer uint32) (net.Conn, error)
 	// Deliver is given each message, to keep. It must not block for long.
@@ -61,17 +64,21 @@ type Config struct {
 
 // Mesh is one node's links to the others. It is safe for concurrent use.
 type Mesh struct {
-	cfg      Config
-	mu       sync.Mutex                       // for writers of links
-	links    atomic.Pointer[map[uint32]*link] // never changed in place
-	inbound  sync.Map                         // of *inbound, by peer
-	patient  atomic.Bool                      // as of the last Seal
-	outvoted atomic.Bool                      // see AgreedTime
+	cfg     Config
+	mu      sync.Mutex                       // for writers of links
+	links   atomic.Pointer[map[uint32]*link] // never changed in place
+	inbound sync.Map                         // of *inbound, by peer
+	patient atomic.Bool                      // as of the last Seal
+	// agreedZero is the zeroOf a time of day that the peers did not outvote at their last message, or 0.
+	agreedZero atomic.Int64
 }
 
 // New returns a mesh with no peers.
 func New(cfg Config) *Mesh {
 	cfg.Process = cmp.Or(cfg.Process, loop.System)
+	if cfg.Suspended == nil {
+		cfg.Suspended = suspend.Total
+	}
 	m := &Mesh{cfg: cfg}
 	m.links.Store(&map[uint32]*link{})
 	return m
