@@ -24,7 +24,7 @@ type job struct {
 
 func newJob(t *testing.T, db *database) *job {
 	_, recipe, _ := strings.Cut(string(must(os.ReadFile("../../docs/forward.md"))), "    BEGIN;\n")
-	j := &job{T: t, conn: must(pgx.Connect(t.Context(), db.url)), queries: strings.SplitN(recipe, ";", 3), place: "{}"}
+	j := &job{T: t, conn: must(pgx.Connect(t.Context(), db.url)), queries: strings.SplitN(recipe, ";", 4), place: "{}"}
 	t.Cleanup(func() { j.conn.Close(t.Context()) })
 	return j
 }
@@ -32,8 +32,9 @@ func newJob(t *testing.T, db *database) *job {
 func (j *job) run() {
 	ctx, before := j.Context(), j.place
 	check(pgx.BeginFunc(ctx, j.conn, func(tx pgx.Tx) error {
-		check(tx.QueryRow(ctx, j.queries[0], before).Scan(&j.place))
-		offsets, err := pgx.CollectRows(must(tx.Query(ctx, "SELECT feed_offset FROM ("+j.queries[1]+") AS fresh", before, j.place)), pgx.RowTo[int])
+		must(tx.Exec(ctx, j.queries[0]))
+		check(tx.QueryRow(ctx, j.queries[1], before).Scan(&j.place))
+		offsets, err := pgx.CollectRows(must(tx.Query(ctx, "SELECT feed_offset FROM ("+j.queries[2]+") AS fresh", before, j.place)), pgx.RowTo[int])
 		j.loaded = append(j.loaded, offsets...)
 		return err
 	}))
@@ -73,7 +74,7 @@ func TestAJobThatIsSlowToPlanMissesNoRowOfANewPartition(t *testing.T) {
 	check(commit(batchAt(0)))
 	db.exec(`CREATE FUNCTION slowly(n bigint) RETURNS bigint STABLE LANGUAGE plpgsql AS $$BEGIN
 		WHILE NOT pg_try_advisory_xact_lock(7) LOOP PERFORM pg_sleep(0.05); END LOOP; RETURN n; END$$`)
-	job.queries[1] = strings.Replace(job.queries[1], "WHERE", "WHERE feed_offset >= slowly(0) AND", 1)
+	job.queries[2] = strings.Replace(job.queries[2], "WHERE", "WHERE feed_offset >= slowly(0) AND", 1)
 	keeper := must(pgx.Connect(t.Context(), db.url))
 	must(keeper.Exec(t.Context(), "SELECT pg_advisory_lock(7)"))
 	go func() { job.run(); close(ran) }()

@@ -14,6 +14,7 @@ const (
 	untranslatableCharacter sqlState = "22P05"
 	checkViolation          sqlState = "23514"
 	transactionTimeout      sqlState = "25P04"
+	insufficientPrivilege   sqlState = "42501"
 	lockNotAvailable        sqlState = "55P03"
 	queryCanceled           sqlState = "57014"
 )

@@ -48,9 +48,11 @@ func (h hooks) with(found []string, now time.Time) hooks {
 }
 
 const (
-	setupQuery = basesQuery + `
-SELECT concat(to_regclass($2)::oid, '/', (SELECT min(oid) FROM pg_constraint WHERE conrelid = to_regclass($2) AND contype = 'p')), concat(pg_relation_filenode(to_regclass($2))), pg_postmaster_start_time(),
-ARRAY(SELECT 'trigger ' || tgname FROM bases JOIN pg_trigger ON tgrelid = base WHERE NOT tgisinternal
+	// setupQuery also says whether the cursor table lacks its key, as it does while a dump is restored. It is completed by the server's start and by the hooks.
+	setupQuery = basesQuery + `, cursor_key (id) AS (SELECT min(oid) FROM pg_constraint WHERE conrelid = to_regclass($2) AND contype = 'p')
+SELECT concat(to_regclass($2)::oid, '/', (TABLE cursor_key)), (TABLE cursor_key) IS NULL AND EXISTS (SELECT FROM pg_class WHERE oid = to_regclass($2) AND relkind = 'r'),
+concat(pg_relation_filenode(to_regclass($2))), %s, %s`
+	hooksQuery = `ARRAY(SELECT 'trigger ' || tgname FROM bases JOIN pg_trigger ON tgrelid = base WHERE NOT tgisinternal
 	UNION SELECT 'rule ' || rulename FROM bases JOIN pg_rewrite ON ev_class = base WHERE ev_type <> '1'
 	UNION SELECT 'policy ' || polname FROM bases JOIN pg_policy ON polrelid = base)`
 	// A pooler keeps pg_restore's name on a connection that it has left, whereas pg_restore itself is idle only while its workers are not.
@@ -69,6 +71,9 @@ func (t *Table) Watch(ctx context.Context) {
 		return
 	}
 	defer conn.Close(ctx)
+	if t.findClosed(ctx, conn) != nil {
+		return
+	}
 	_ = pgx.BeginTxFunc(ctx, conn, beginRead, func(tx pgx.Tx) error { return t.checkRestored(ctx, tx) })
 }
 
@@ -76,7 +81,8 @@ func (t *Table) Watch(ctx context.Context) {
 func (t *Table) checkRestored(ctx context.Context, tx pgx.Tx) error {
 	found := setup{instance: t.setup.instance}
 	var names []string
-	if err := tx.QueryRow(ctx, setupQuery, t.readings.Sanitize(), t.cursors.Sanitize()).Scan(&found.identity, &found.file, &found.started, &names); err != nil {
+	var keyless bool
+	if err := tx.QueryRow(ctx, t.closed.setupQuery(), t.readings.Sanitize(), t.cursors.Sanitize()).Scan(&found.identity, &keyless, &found.file, &found.started, &names); err != nil {
 		return err
 	}
 	restarted := !found.started.Equal(t.setup.started)
@@ -91,23 +97,52 @@ func (t *Table) checkRestored(ctx context.Context, tx pgx.Tx) error {
 	}
 	moved := t.setup.instance != 0 && found.instance != t.setup.instance
 	if remade := moved || dumped || found.identity != t.setup.identity; remade || restarted || found.file != t.setup.file {
-		var restoring bool
-		if err := tx.QueryRow(ctx, restoringQuery).Scan(&restoring); err != nil {
+		changed := t.setup.identity != "" && (remade || found.file != t.setup.file)
+		if err := t.checkNotRestoring(ctx, tx, changed || dumped || keyless); err != nil {
 			return err
-		} else if restoring {
-			return errors.New("pg_restore is at work in the database, and readings wait until it has ended. If a pooler has kept its connection open, end the session whose application_name is pg_restore, or grant this role pg_read_all_stats")
+		}
+		if remade && t.setup.identity != "" && t.closed.hooks != "" {
+			return fmt.Errorf("the tables have been made again, and this role may not see whether %s has its triggers and policies back. "+
+				"Readings wait until you restart the forwarder, or the database's owner runs: %s", t, t.closed.hooks)
 		}
 		lacking := slices.DeleteFunc(slices.Sorted(maps.Keys(t.setup.hooks)), func(hook string) bool { return slices.Contains(names, hook) })
 		if remade && len(lacking) > 0 {
 			return fmt.Errorf("the tables have been made again, and %s lacks its %s: readings wait until that is restored, or you restart the forwarder", t, strings.Join(lacking, ", "))
 		}
-		if _, err := tx.Exec(ctx, "SELECT pg_stat_clear_snapshot()"); err != nil { // or awaitEarlierQueries would see the sessions as they are now
-			return err
-		}
 	}
 	found.hooks = t.setup.hooks.with(names, time.Now())
 	t.setup = found
 	return nil
+}
+
+// setupQuery gives a start that is always new if the true one is closed, so that every transaction looks as closely as one after a restart.
+func (c closed) setupQuery() string {
+	start, hooks := "pg_postmaster_start_time()", hooksQuery
+	if c.start != "" {
+		start = "statement_timestamp()"
+	}
+	if c.hooks != "" {
+		hooks = "'{}'::text[]"
+	}
+	return fmt.Sprintf(setupQuery, start, hooks)
+}
+
+// checkNotRestoring goes by the tables' own signs of a restore if it cannot look for pg_restore.
+func (t *Table) checkNotRestoring(ctx context.Context, tx pgx.Tx, signs bool) error {
+	if t.closed.sessions != "" && signs {
+		return fmt.Errorf("the tables seem to come from a dump, and this role may not see whether pg_restore has ended. Readings wait until the database's owner runs: %s "+
+			"Or else, once the restore has ended, run UPDATE %s SET shard = shard; and restart the forwarder", t.closed.sessions, t.cursors.Sanitize())
+	} else if t.closed.sessions != "" {
+		return nil
+	}
+	var restoring bool
+	if err := tx.QueryRow(ctx, restoringQuery).Scan(&restoring); err != nil {
+		return err
+	} else if restoring {
+		return errors.New("pg_restore is at work in the database, and readings wait until it has ended. If a pooler has kept its connection open, end the session whose application_name is pg_restore, or grant this role pg_read_all_stats")
+	}
+	_, err := tx.Exec(ctx, "SELECT pg_stat_clear_snapshot()") // or awaitEarlierQueries would see the sessions as they are now
+	return err
 }
 
 // readInstance leaves the identifier as it is where the server lacks the function, or withholds it.

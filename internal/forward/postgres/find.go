@@ -58,7 +58,7 @@ func (t *Table) Find(ctx context.Context, meter frame.EUI64, fcnt uint32) ([]*ap
 		return r, s.putIn(r)
 	})
 	if err != nil {
-		return nil, fmt.Errorf("the table %s: %w", t, err)
+		return nil, fmt.Errorf("the table %s: %w", t, t.withGrant(err))
 	}
 	return found, nil
 }

@@ -22,8 +22,8 @@ AND (state = 'active' AND query_start < now() - $3::interval OR state = 'disable
 const frozenAfter, frozenAtTakeover = 10 * time.Second, 2 * time.Second
 
 // lockersQuery finds the other sessions that have the cursors, or wait for them.
-const lockersQuery = `SELECT array_agg(DISTINCT pid) FROM pg_locks JOIN pg_database ON database = pg_database.oid
-WHERE datname = current_database() AND relation = to_regclass($1) AND mode = 'RowShareLock' AND granted AND pid <> pg_backend_pid()`
+const lockersQuery = `SELECT array_agg(DISTINCT pid) FROM pg_locks
+WHERE database = (SELECT datid FROM pg_stat_activity WHERE pid = pg_backend_pid()) AND relation = to_regclass($1) AND mode = 'RowShareLock' AND granted AND pid <> pg_backend_pid()`
 
 var errLocked = errors.New("another session has the cursors")
 
@@ -60,6 +60,12 @@ func (c *connection) endFrozenLockers(ctx context.Context, waitedLong bool) (loc
 		}
 		return tx.QueryRow(ctx, endFrozen, lockers, waitedLong, patience, c.takesOver).Scan(&ended)
 	})
+	if hasCode(err, insufficientPrivilege) { // the other session is most likely sound, and about to end
+		if waitedLong {
+			return lockers, fmt.Errorf("%w, and this role may not look whether it has frozen: %w", errLocked, err)
+		}
+		return lockers, nil
+	}
 	if ended > 0 {
 		c.log.Warn("ended the database session of another forwarder, which held the cursors and had stalled")
 	}

@@ -91,13 +91,19 @@ func (c *connection) addPartitions(ctx context.Context, options pgx.TxOptions, t
 }
 
 // placeQuery gives a new partition the table's tablespace, and its owner, who could not drop it otherwise. Each takes a right that may be lacking.
-const placeQuery = `SELECT coalesce((SELECT 'TABLESPACE ' || quote_ident(spcname) FROM pg_tablespace WHERE oid = reltablespace AND has_tablespace_privilege(oid, 'CREATE')), ''),
-CASE WHEN has_schema_privilege(relowner, relnamespace, 'CREATE') THEN relowner::regrole::text ELSE 'CURRENT_USER' END FROM pg_class WHERE oid = $1::oid`
+const (
+	placeQuery      = `SELECT coalesce((%s), ''), CASE WHEN has_schema_privilege(relowner, relnamespace, 'CREATE') THEN relowner::regrole::text ELSE 'CURRENT_USER' END FROM pg_class WHERE oid = $1::oid`
+	tablespaceQuery = `SELECT 'TABLESPACE ' || quote_ident(spcname) FROM pg_tablespace WHERE oid = reltablespace AND has_tablespace_privilege(oid, 'CREATE')`
+)
 
 func (c *connection) addPartition(ctx context.Context, tx pgx.Tx, gap span) error {
 	bounds := fmt.Sprintf("FOR VALUES FROM ('%s') TO ('%s')", gap.Start.Format(time.RFC3339Nano), gap.End.Format(time.RFC3339Nano))
 	var tablespace, owner string
-	if err := tx.QueryRow(ctx, placeQuery, c.parent.oid).Scan(&tablespace, &owner); err != nil {
+	findTablespace := tablespaceQuery
+	if c.closed.tablespaces != "" {
+		findTablespace = "SELECT ''"
+	}
+	if err := tx.QueryRow(ctx, fmt.Sprintf(placeQuery, findTablespace), c.parent.oid).Scan(&tablespace, &owner); err != nil {
 		return err
 	}
 	name, err := c.freeName(ctx, tx, gap.Start)

@@ -4,11 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"net/url"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -81,16 +78,4 @@ func passwordAt(config *pgx.ConnConfig, host *pgconn.FallbackConfig) string {
 		return ""
 	}
 	return alone.Password
-}
-
-// withSetting overrides a setting in a connection string of either form.
-func withSetting(text, key, value string) string {
-	if !strings.HasPrefix(text, "postgres://") && !strings.HasPrefix(text, "postgresql://") {
-		return fmt.Sprintf("%s %s='%s'", text, key, strings.NewReplacer(`\`, `\\`, `'`, `\'`).Replace(value))
-	}
-	joint := "?"
-	if text = strings.TrimRight(text, "?&"); strings.Contains(text, "?") {
-		joint = "&"
-	}
-	return text + joint + key + "=" + strings.ReplaceAll(url.QueryEscape(value), "+", "%20")
 }

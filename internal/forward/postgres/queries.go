@@ -33,6 +33,11 @@ func (c *connection) awaitEarlierQueries(ctx context.Context, tx pgx.Tx) error {
 	if err := tx.QueryRow(ctx, partitionsQuery, c.parent.oid).Scan(&partitions); err != nil || partitions == c.partitions {
 		return err
 	}
+	if c.closed.sessions+c.closed.locks != "" { // so any query may be under way
+		time.Sleep(longestPlanning)
+		c.partitions = partitions
+		return nil
+	}
 	var readers []string
 	var blocked []int32
 	for since := time.Now(); time.Since(since) < longestPlanning; time.Sleep(askEvery) {

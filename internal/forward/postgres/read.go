@@ -7,6 +7,7 @@ import "github.com/jackc/pgx/v5"
 // The caller's context is the limit. Only PostgreSQL 17 and later have transaction_timeout.
 var beginRead = pgx.TxOptions{BeginQuery: `BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY;
 SET LOCAL row_security = on;
+SET LOCAL jit = off;
 SET LOCAL statement_timeout = 0;
 SET LOCAL idle_in_transaction_session_timeout = 0;
 SELECT set_config('transaction_timeout', '0', true) WHERE current_setting('transaction_timeout', true) IS NOT NULL`}

@@ -2,7 +2,6 @@ package postgres
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
@@ -20,16 +19,10 @@ type revocations struct{ file, dir string }
 // revocationList is of the older type, since x509.RevocationList refuses version 1, which `openssl ca -gencrl` makes.
 type revocationList = pkix.CertificateList //nolint:staticcheck // see above
 
-// takeRevocations removes its settings from those that pgx would send to the server.
-func takeRevocations(settings map[string]string) revocations {
-	r := revocations{cmp.Or(settings["sslcrl"], os.Getenv("PGSSLCRL")), cmp.Or(settings["sslcrldir"], os.Getenv("PGSSLCRLDIR"))}
-	delete(settings, "sslcrl")
-	delete(settings, "sslcrldir")
-	if home, err := os.UserHomeDir(); err == nil && r == (revocations{}) {
-		usual := filepath.Join(home, ".postgresql", "root.crl")
-		if info, err := os.Stat(usual); err == nil && info.Size() > 0 { // a service's home may be closed to it, or be no folder
-			r.file = usual
-		}
+func (s settings) revocations() revocations {
+	r, usual := revocations{s["sslcrl"], s["sslcrldir"]}, inHome(".postgresql/root.crl")
+	if info, err := os.Stat(usual); err == nil && info.Size() > 0 && r == (revocations{}) {
+		r.file = usual
 	}
 	return r
 }

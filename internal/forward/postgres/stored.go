@@ -59,7 +59,7 @@ func (t *Table) OpenStored(ctx context.Context, cluster string) (*Stored, error)
 	err = conn.QueryRow(opening, "SELECT coalesce(to_regclass($1), to_regclass($2)) IS NOT NULL", t.readings.Sanitize(), t.cursors.Sanitize()).Scan(&exists)
 	if err != nil || !exists {
 		s.Close(ctx)
-		return nil, fmt.Errorf("the table %s: %w", name, cmp.Or(err, ErrNoTable))
+		return nil, fmt.Errorf("the table %s: %w", name, cmp.Or(t.withGrant(err), ErrNoTable))
 	}
 	rows, _ := conn.Query(opening, "SELECT shard, next_offset, cluster FROM "+t.cursors.Sanitize()) // ForEachRow has the error
 	var number uint32
@@ -84,7 +84,7 @@ func (t *Table) OpenStored(ctx context.Context, cluster string) (*Stored, error)
 	}
 	if err != nil {
 		s.Close(ctx)
-		return nil, fmt.Errorf("the table %s: %w", name, err)
+		return nil, fmt.Errorf("the table %s: %w", name, t.withGrant(err))
 	}
 	return s, nil
 }

@@ -41,8 +41,10 @@ COMMENT ON TABLE %[2]s IS 'Reweave feed cursors, version 2'`
 // begin opens every transaction. The cluster may delete what has been
 // confirmed, so a commit must be durable whatever the database's default; a
 // stronger setting stays. The timeout frees the cursors from a frozen forwarder.
+// With years of partitions, compiling a query takes minutes, where running it takes a moment.
 var begin = pgx.TxOptions{BeginQuery: `BEGIN ISOLATION LEVEL READ COMMITTED;
 SET LOCAL row_security = on;
+SET LOCAL jit = off;
 SET LOCAL idle_in_transaction_session_timeout = '10s';
 SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') = 'off'`}
 
@@ -57,6 +59,7 @@ var errOtherCluster = fmt.Errorf("%w: the table holds another cluster's readings
 type Table struct {
 	Now func() time.Time // tells when the day is about to end
 
+	url               string
 	config            *pgx.ConnConfig
 	readings, cursors pgx.Identifier
 	accepted          atomic.Pointer[string] // the password, as it was spelt in the last login
@@ -66,19 +69,29 @@ type Table struct {
 	// connection waited anew, with the cursors locked, forwarders would keep timing each other out.
 	partitions  string
 	lookedAhead time.Time
-	setup       setup // as of the last transaction that found the tables whole
+	closed      closed // as of the last connection
+	setup       setup  // as of the last transaction that found the tables whole
 }
 
 // PostgreSQL cuts names at 63 bytes, and the cursor table's is 8 longer.
 var tableName = regexp.MustCompile(`^([a-z_][a-z0-9_]{0,62}\.)?[a-z_][a-z0-9_]{0,54}$`)
 
-// holdsPassword finds one before a URL's host, among its parameters, or in the keyword form.
-var holdsPassword = regexp.MustCompile(`://[^/@]*:[^/]*@|(^|[\s?&])(ssl)?password\s*=`)
+// holdsPassword finds one before a URL's host, or among the settings of a string that may be malformed.
+var holdsPassword = regexp.MustCompile(`://[^/@]*:[^/]*@|(^|[\s?&])password\s*=`)
+
+// secrets are the settings that have no place on a command line, and what to do instead.
+var secrets = map[string]string{
+	"password": "put the password in PGPASSWORD or ~/.pgpass", "sslpassword": "put the key's password in PGSSLPASSWORD",
+	"scram_client_key": "log in with a password that is in PGPASSWORD", "scram_server_key": "log in with a password that is in PGPASSWORD", "oauth_client_secret": "log in with a password that is in PGPASSWORD",
+}
 
 // New checks a connection string and a table's name, and does not yet connect.
 func New(url, table string) (*Table, error) {
-	if holdsPassword.MatchString(url) {
-		return nil, errors.New("other users can read a command line: put the password in PGPASSWORD or ~/.pgpass, not in the URL")
+	given := settingsIn(url)
+	for key, instead := range secrets {
+		if _, has := given[key]; has || key == "password" && holdsPassword.MatchString(url) {
+			return nil, fmt.Errorf("other users can read a command line: %s, not in the URL", instead)
+		}
 	}
 	config, err := parseConfig(url)
 	if err != nil {
@@ -88,7 +101,7 @@ func New(url, table string) (*Table, error) {
 	if !tableName.MatchString(table) { // folded, as SQL does
 		return nil, fmt.Errorf("the table %q must be [schema.]name, with a name of up to 55 letters, digits and underscores", table)
 	}
-	return &Table{Now: time.Now, lookedAhead: time.Now(), config: config, readings: strings.Split(table, "."), cursors: strings.Split(table+"_cursors", ".")}, nil
+	return &Table{Now: time.Now, lookedAhead: time.Now(), url: url, config: config, readings: strings.Split(table, "."), cursors: strings.Split(table+"_cursors", ".")}, nil
 }
 
 func (t *Table) String() string { return strings.Join(t.readings, ".") }
@@ -115,7 +128,7 @@ type connection struct {
 
 // toPrimary returns settings that pass over a host which is silent or read-only, unless the operator has chosen otherwise.
 func (t *Table) toPrimary() *pgx.ConnConfig {
-	config, err := parseConfig(t.config.ConnString()) // again, since a password file or a certificate may have been renewed
+	config, err := parseConfig(t.url) // again, since a password file or a certificate may have been renewed
 	if err != nil {
 		config = t.config.Copy()
 	}
@@ -123,7 +136,6 @@ func (t *Table) toPrimary() *pgx.ConnConfig {
 	// A pooler such as PgBouncer may give each transaction another connection, where
 	// a named statement is unknown, or is another client's.
 	config.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
-	config.RuntimeParams["client_encoding"] = "UTF8" // or else the database takes Go's strings to be in its own encoding
 	hosts := map[string]bool{fmt.Sprint(config.Host, ":", config.Port): true}
 	for _, other := range config.Fallbacks {
 		hosts[fmt.Sprint(other.Host, ":", other.Port)] = true
@@ -159,7 +171,10 @@ func (t *Table) Open(ctx context.Context, from forward.Source, initial forward.I
 	}
 	c := &connection{Table: t, conn: conn, cluster: from.Cluster, log: from.Log, complainedAt: map[string]time.Time{}, spellings: map[string]string{}}
 	c.takesOver = from.TakesOver()
-	cursors, err := c.prepare(ctx, from, initial)
+	var cursors client.Cursors
+	if err = t.findClosed(ctx, conn); err == nil {
+		cursors, err = c.prepare(ctx, from, initial)
+	}
 	c.takesOver = false
 	if err == nil {
 		err = c.migrate(ctx)
@@ -171,7 +186,7 @@ func (t *Table) Open(ctx context.Context, from forward.Source, initial forward.I
 	}
 	if err != nil {
 		c.Close(ctx)
-		return nil, nil, err
+		return nil, nil, t.withGrant(err)
 	}
 	return c, cursors, nil
 }
@@ -306,7 +321,8 @@ func (c *connection) Skip(ctx context.Context, lost *api.Span) error {
 }
 
 // Commit implements forward.StoreConn.
-func (c *connection) Commit(ctx context.Context, read client.Cursors, batches []*api.ReadingBatch) (int, error) {
+func (c *connection) Commit(ctx context.Context, read client.Cursors, batches []*api.ReadingBatch) (count int, err error) {
+	defer func() { err = c.withGrant(err) }()
 	if len(batches) == 0 {
 		return 0, pgx.BeginTxFunc(ctx, c.conn, beginRead, func(tx pgx.Tx) error {
 			stored, err := c.readCursors(ctx, tx.Conn())
@@ -319,7 +335,7 @@ func (c *connection) Commit(ctx context.Context, read client.Cursors, batches []
 	if err := c.spellTypes(ctx, batches); err != nil {
 		return 0, err
 	}
-	count, err := c.place(ctx, read, batches)
+	count, err = c.place(ctx, read, batches)
 	if mayLackPartition(err) {
 		if finished, err := c.finishDetach(ctx); err != nil {
 			return 0, err

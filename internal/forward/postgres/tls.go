@@ -8,31 +8,45 @@ import (
 	"encoding/asn1"
 	"errors"
 	"net"
-	"os"
 	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
 )
 
-// parseConfig gives sslmode the meaning that it has for libpq. pgx alone knows no revocations, and no name but a subjectAltName.
-func parseConfig(url string) (*pgx.ConnConfig, error) {
-	// libpq ranks this older variable just below PGSSLMODE, and pgx takes a setting of that rank only from the environment.
-	if os.Getenv("PGSSLMODE") == "" && strings.HasPrefix(os.Getenv("PGREQUIRESSL"), "1") {
-		if err := os.Setenv("PGSSLMODE", "require"); err != nil {
-			return nil, err
-		}
+// withTLSFiles keeps from pgx the files that it would read otherwise than libpq. That passes over a root certificate which does not exist.
+func (s settings) withTLSFiles(text string) string {
+	if root := s["sslrootcert"]; root != "" && root != "system" && !exists(root) && !strings.HasPrefix(s["sslmode"], "verify-") {
+		text = withSetting(text, "sslrootcert", "")
 	}
-	config, err := pgx.ParseConfig(url)
-	if err != nil {
-		return nil, err
+	if s["sslmode"] != "" {
+		text = withSetting(text, "sslmode", s["sslmode"])
 	}
-	lists := takeRevocations(config.RuntimeParams)
-	verifyAsLibpq(config.TLSConfig, lists)
+	return withSetting(withSetting(text, "sslcert", ""), "sslkey", "")
+}
+
+var tlsVersions = map[string]uint16{"": 0, "tlsv1": tls.VersionTLS10, "tlsv1.1": tls.VersionTLS11, "tlsv1.2": tls.VersionTLS12, "tlsv1.3": tls.VersionTLS13}
+
+// applyToTLS gives sslmode the meaning that it has for libpq. pgx alone knows no revocations, and no name but a subjectAltName.
+func (s settings) applyToTLS(config *pgx.ConnConfig) error {
+	least, knownLeast := tlsVersions[strings.ToLower(s["ssl_min_protocol_version"])]
+	most, knownMost := tlsVersions[strings.ToLower(s["ssl_max_protocol_version"])]
+	if !knownLeast || !knownMost {
+		return errors.New("ssl_min_protocol_version and ssl_max_protocol_version must be TLSv1, TLSv1.1, TLSv1.2 or TLSv1.3")
+	}
+	all := []*tls.Config{config.TLSConfig}
 	for _, other := range config.Fallbacks {
-		verifyAsLibpq(other.TLSConfig, lists)
+		all = append(all, other.TLSConfig)
 	}
-	return config, nil
+	if all = slices.DeleteFunc(all, func(c *tls.Config) bool { return c == nil }); len(all) == 0 {
+		return nil
+	}
+	own, err := s.clientCertificates()
+	for _, c := range all {
+		c.MinVersion, c.MaxVersion, c.Certificates = least, most, own
+		verifyAsLibpq(c, s.revocations())
+	}
+	return err
 }
 
 var errNoRoot = errors.New("there is no root certificate to check the database's against: " +
@@ -40,7 +54,7 @@ var errNoRoot = errors.New("there is no root certificate to check the database's
 
 // verifyAsLibpq replaces the check of the server's certificate, in the modes that have one.
 func verifyAsLibpq(config *tls.Config, lists revocations) {
-	if config == nil || config.InsecureSkipVerify && config.VerifyPeerCertificate == nil {
+	if config.InsecureSkipVerify && config.VerifyPeerCertificate == nil {
 		return
 	}
 	checksName := !config.InsecureSkipVerify
