@@ -17,12 +17,12 @@ record() {
 		"{\$run, \$seed, \$ok, $fields} | map_values(if type == \"number\" then . * 1000 | round / 1000 else . end)" "$file"
 }
 
-usual='reports, acked, refused, recovered_share, airtime_per_reading, ack_p50_ms, ack_p99_ms, deliver_p50_ms, deliver_p99_ms, resolve_max_ms, cpu_us_per_report, node_rss_max_mb, player_late_p99_ms'
+usual='reports, acked, refused, recovered_share, airtime_per_reading, ack_p50_ms, ack_p99_ms, deliver_p50_ms, deliver_p99_ms, resolve_max_ms, cpu_us_per_report, node_rss_max_mb, player_late_p99_ms, player_us_per_report'
 
 # play LABEL MORE-FIELDS SCENARIO DEFAULT-DURATION FLAGS...
 play() {
 	record "$1" "$usual${2:+, $2}" ${CUT_OFF:+apart} "${reweave:-bin/reweave}" sim run --json --profile "$PROFILE" --seed "$SEED" --meters "$METERS" \
-		--cores-per-node "$CORES" --scenario "$3" --duration "${DURATION:-$4}" --rate "${rate:-$RATE}" ${PROGRAM:+--program "$PROGRAM"} "${@:5}"
+		--cores-per-node "$CORES" --scenario "$3" --duration "${DURATION:-$4}" --rate "${rate:-$RATE}" ${PROGRAM:+--program "$PROGRAM"} ${TAPE:+--tape "$TAPE"} "${@:5}"
 }
 
 bench_main() {
@@ -227,6 +227,53 @@ bench_growth() {
 	for nodes in ${NODES:-3 6}; do
 		rate=$((RATE * nodes / 3)) play "nodes-$nodes" failover_ms regional-storm 30s --nodes "$nodes" --stations $((600 * nodes)) --kill-at "$KILL_AT"
 	done
+}
+
+# cost CASE runs one of the loads by which a report's cost is judged.
+cost() {
+	local rate=$RATE METERS=$METERS TAPE=${TAPE-12GB} scenario=storm length=30s flags=(--kill-at "$KILL_AT") small=${SMALL_METERS:-6000000}
+	case $1 in
+	main) ;;
+	crowded) flags+=(--crowd 8) ;;
+	radio) flags+=(--model storm) ;;
+	normal) scenario=normal length=20s METERS=$((small / 3)) flags=() ;;
+	overload) rate=${OVERLOAD:-$((8 * RATE))} length=20s METERS=$small flags=(--noise 0.25 --drain 2s) ;;
+	*) echo "there is no case $1" >&2 && exit 2 ;;
+	esac
+	# shellcheck disable=SC2086 # that is a list of flags
+	play "cost-$1" 'wrong, failover_ms' $scenario $length --payloads "${PAYLOADS:-water}" --second-passes 1s --timeline 5s "${flags[@]}" ${FLAGS:-}
+	jq -c --arg case "$1" --arg program "${PROGRAM:-this checkout}" '{$case, $program, cpu_us_per_report, recovered: (100 * .recovered_share),
+		taken_per_s: ([.timeline[1:4][].acked_per_s] | add / length), deliver_p99_ms, failover_ms, node_rss_max_mb}' "$recorded" >>"$costs"
+}
+
+# sum_up prints a line for each case and program, with each run's figures.
+sum_up() {
+	jq -rs 'def each(f; unit): map(f // 0 | . * unit | round / unit | tostring) | join(" ");
+		group_by([.case, .program])[] | "\(.[0].case), \(.[0].program): p99 \(each(.deliver_p99_ms; 1)) ms, failover \(each(.failover_ms; 1)) ms, " +
+		"\(each(.node_rss_max_mb; 1)) MB, \(each(.taken_per_s; 1)) reports/s, \(each(.cpu_us_per_report; 10)) us a report, \(each(.recovered; 100)) % recovered"' "$costs"
+}
+
+bench_cost() {
+	local name
+	: >"${costs:=$RESULTS/costs.jsonl}"
+	for name in ${CASES:-main}; do
+		cost "$name"
+	done
+	sum_up
+}
+
+# bench_against times PROGRAM's nodes and this checkout's in turn, under this checkout's load.
+bench_against() {
+	local name other=${PROGRAM:?name the other release in PROGRAM}
+	: >"${costs:=$RESULTS/costs.jsonl}"
+	for _ in $(seq "${ROUNDS:-3}"); do
+		for name in ${CASES:-main crowded overload}; do
+			PROGRAM=$other cost "$name"
+			PROGRAM='' cost "$name"
+		done
+		SEED=$((SEED + 1))
+	done
+	sum_up
 }
 
 bench_baseline() {

@@ -80,17 +80,22 @@ func (c *Client) ReadReadings(ctx context.Context, options ReadOptions, handle f
 		_, _ = c.Topology(asking)
 		cancel()
 	}
-	return read(ctx, c, options, feedOf[api.ReadingBatch]{api.FeedClient.ReadReadings, readingsExtent, func(e extent) *api.ReadingBatch {
-		return &api.ReadingBatch{Shard: e.shard, NextOffset: e.next, EndOffset: e.next, History: e.history}
-	}}, handle)
+	return read(ctx, c, options, readingsFeed, handle)
 }
 
 // ReadVerdicts is ReadReadings for the audit feed.
 func (c *Client) ReadVerdicts(ctx context.Context, options ReadOptions, handle func(*api.VerdictBatch) error) error {
-	return read(ctx, c, options, feedOf[api.VerdictBatch]{api.FeedClient.ReadVerdicts, verdictsExtent, func(e extent) *api.VerdictBatch {
-		return &api.VerdictBatch{Shard: e.shard, NextOffset: e.next, EndOffset: e.next, History: e.history}
-	}}, handle)
+	return read(ctx, c, options, verdictsFeed, handle)
 }
+
+var (
+	readingsFeed = feedOf[api.ReadingBatch]{api.FeedClient.ReadReadings, readingsExtent, func(e extent) *api.ReadingBatch {
+		return &api.ReadingBatch{Shard: e.shard, NextOffset: e.next, EndOffset: e.next, History: e.history}
+	}}
+	verdictsFeed = feedOf[api.VerdictBatch]{api.FeedClient.ReadVerdicts, verdictsExtent, func(e extent) *api.VerdictBatch {
+		return &api.VerdictBatch{Shard: e.shard, NextOffset: e.next, EndOffset: e.next, History: e.history}
+	}}
+)
 
 // extent is where a batch lies in its feed.
 type extent struct {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+	"github.com/pbnjay/memory"
 
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/cli"
@@ -34,6 +35,7 @@ type simRunCmd struct {
 	VerdictsAfter bool           `help:"Read the verdicts only after the nodes' CPU has been measured."`
 	Subscribe     bool           `xor:"whole" help:"Take the readings through a named subscription, as a forwarder does."`
 	SplitAt       *time.Duration `placeholder:"10s" help:"Split every shard in two this long into the log."`
+	Tape          size           `placeholder:"SIZE" help:"Memory in which to encode the log before the load and keep the audit until after it, such as 10GB. That takes about 450 bytes a report, and leaves most of the player's CPU to the load."`
 	CPUProfile    string         `type:"path" placeholder:"FILE" help:"Write a profile of the player itself to this new file."`
 
 	Scenario string        `group:"In place of a log" placeholder:"NAME" help:"Generate this scenario while it plays. See 'sim generate'."`
@@ -130,10 +132,12 @@ func (c *simRunCmd) config() (config play.Config, err error) {
 	switch {
 	case c.Meters < 0 || c.Meters > sim.MaxMeters:
 		return config, fmt.Errorf("--meters is %d; want 0 to %d", c.Meters, sim.MaxMeters)
+	case uint64(c.Tape) > memory.TotalMemory()/2:
+		return config, errors.New("--tape can be at most half of this machine's memory")
 	case c.Timeline < 0:
 		return config, errors.New("--timeline cannot be negative")
 	}
-	config = play.Config{KillAt: c.KillAt, SplitAt: c.SplitAt, Freeze: c.Freeze, CutOff: c.CutOff, Drain: c.Drain, Passes: c.SecondPasses, VerdictsAfter: c.VerdictsAfter, Subscribe: c.Subscribe, SplitFeeds: c.SplitFeeds, Interval: c.Timeline, Logf: say}
+	config = play.Config{KillAt: c.KillAt, SplitAt: c.SplitAt, Freeze: c.Freeze, CutOff: c.CutOff, Drain: c.Drain, Passes: c.SecondPasses, VerdictsAfter: c.VerdictsAfter, Subscribe: c.Subscribe, SplitFeeds: c.SplitFeeds, Tape: int(c.Tape), Interval: c.Timeline, Logf: say}
 	if c.Linger != nil {
 		config.Station.Linger = cmp.Or(*c.Linger, -1) // to the client, 0 means the default
 	}

@@ -45,6 +45,11 @@ type Config struct {
 	// Agent, if set, picks the stations whose reports are made by a real agent, and
 	// so cannot be recorded. What they heard is recorded with Relayed, and must be undamaged.
 	Agent func(station uint64) bool
+	// Earlier, if set, gives the payload that a meter sent with a counter before this history began.
+	// A second pass may still recover such a reading, once.
+	Earlier func(devEUI uint64, fcnt uint32) (payload []byte, sent bool)
+	// FrameBytes is the memory for the newest frames, for a caller that tells of them long before their copies. It is at least 128 MB.
+	FrameBytes int
 	// Start is no later than anything in the history. It defaults to an hour ago.
 	Start time.Time
 	// Dir takes the diary and the evidence. It defaults to the directory for temporary files.
@@ -73,6 +78,7 @@ type Auditor struct {
 	unresolved, owed                  count
 	delivered, deliveredRecovered     count
 	verdictCount                      count
+	deliveredEarlier                  atomic.Int64
 	lossAccepted                      atomic.Bool
 
 	finishing sync.Once
@@ -82,6 +88,7 @@ type Auditor struct {
 	excused       []period
 	overdue       []overdue
 	subscriptions map[string]*Subscription
+	fromEarlier   sync.Map // has the earlierReadings that were delivered
 	restarted     sync.Map // has the EUIs
 	corrected     sync.Map // from a mistyped EUI to the right one
 }

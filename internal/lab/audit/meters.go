@@ -169,7 +169,7 @@ func (a *Auditor) enter(s *meterStripe, stripe, key uint32, fresh truth, tx *Tra
 		s.chunks = append(s.chunks, new([truthsPerChunk]truth))
 	}
 	s.count++
-	fresh.frame = s.frames.add(tx.Frame, frameChunks>>a.config.shrink, a.archive)
+	fresh.frame = s.frames.add(tx.Frame, max(frameChunks>>a.config.shrink, a.config.FrameBytes/stripes/chunkBytes), a.archive)
 	s.index[key], *s.at(i) = i, fresh
 	return Origin(i*stripes + stripe + 1), true
 }

@@ -86,6 +86,8 @@ func (a *Auditor) judgeReading(now instant, shard uint32, r *api.Reading) Origin
 	if origin == Noise {
 		if counterUsed {
 			flag(Wrong, "no station was offered these bytes")
+		} else if payload, sent := a.sentEarlier(r.DevEui, r.Fcnt); sent {
+			a.judgeEarlier(r, payload, flag)
 		} else {
 			flag(Wrong, "the meter never used that session and counter")
 		}

@@ -27,6 +27,8 @@ type Result struct {
 	// labelled as recovered, even if a clean copy followed.
 	Delivered        int64 `json:"delivered"`
 	DeliveredRebuilt int64 `json:"delivered_rebuilt"`
+	// FromEarlierRuns counts the right readings that Config.Earlier accounts for. They are in no other figure.
+	FromEarlierRuns int64 `json:"from_earlier_runs"`
 
 	Wrong           int64 `json:"wrong"`
 	Duplicates      int64 `json:"duplicates"`
@@ -98,7 +100,7 @@ func (a *Auditor) Progress() Result {
 	r := Result{
 		Reports: a.reports.Load(), Acked: a.acked.Load(), Refused: a.refused.Load(), Refusals: a.refusals.Load(),
 		Verdicts: a.verdictCount.Load(), Delivered: a.delivered.Load(), DeliveredRebuilt: a.deliveredRecovered.Load(),
-		Violations: a.findings.list(),
+		FromEarlierRuns: a.deliveredEarlier.Load(), Violations: a.findings.list(),
 	}
 	r.Wrong, r.Duplicates = r.Count(Wrong), r.Count(Duplicate)
 	r.CleanMissed, r.AckedUnresolved = r.Count(CleanMissed), r.Count(AckedUnresolved)

@@ -82,6 +82,9 @@ func (a *Auditor) judgeVerdict(now instant, shard uint32, v *api.Verdict, frameS
 	belongs := v.Outcome == api.Outcome_OUTCOME_CLEAN || v.Outcome == api.Outcome_OUTCOME_RECOVERED
 	was, times := a.mark(v.Station, v.Report.GetId(), reportResolved, now)
 	if !was.is(reportOffered) {
+		if _, earlier := a.sentEarlier(v.DevEui, v.Fcnt); earlier && belongs {
+			return Noise
+		}
 		if a.config.Audited == nil || belongs && a.audits(v.DevEui) {
 			flag(AnswerUnoffered, "no such report was offered")
 		}

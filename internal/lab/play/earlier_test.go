@@ -117,3 +117,38 @@ func TestSharesOfANewClusterEachSendTheirOwnEarlierReadings(t *testing.T) {
 	together(Register, 1500)
 	together(startingTogether(2), 0)
 }
+
+func TestALaterRunWorksOutJustWhatEarlierOnesMayHaveSent(t *testing.T) {
+	fleet, s, _ := scenario(t, frame.Lean, func(s *sim.Scenario) { watered(s); s.Meters, s.Population.Missed = 70, 0.2 })
+	r, sentBefore := roster{meters: s.Meters}, 0
+	var logs [][]sim.Transmission
+	for run, meters := range []int{70, 70, 33, 70} {
+		s.Seed, s.Meters = s.Seed+1, meters
+		traffic, err := FromScenario(fleet, s)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c, err := newCast(t.Context(), nil, traffic, r, false)
+		if err != nil {
+			t.Fatal(err)
+		}
+		earlier := c.earlier()
+		if logs, r = append(logs, slices.Collect(traffic.Log)), r.after(traffic); run == 0 {
+			continue
+		}
+		for i, log := range logs {
+			for _, sent := range log {
+				payload, known := earlier(uint64(fleet.EUI(sent.Meter)), sent.FCnt)
+				if known != (i < run) || known && !slices.Equal(payload, sent.Payload) {
+					t.Fatalf("run %d takes counter %d of meter %d in run %d for %x, %v", run, sent.FCnt, sent.Meter, i, payload, known)
+				}
+				sentBefore++
+			}
+		}
+	}
+	s.Surprise = "alarm"
+	surprising, err := FromScenario(fleet, s)
+	if c := (cast{traffic: surprising, roster: r.after(surprising)}); err != nil || c.earlier() != nil || sentBefore < 1000 {
+		t.Errorf("%v, after %d readings: a surprise cannot be worked out", err, sentBefore)
+	}
+}

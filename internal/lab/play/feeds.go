@@ -22,9 +22,12 @@ import (
 //
 // Each shard of each feed is read either live, or once the load is over.
 type feeds struct {
-	client  *client.Client
-	name    string
-	auditor *audit.Auditor
+	client      *client.Client
+	name        string
+	auditor     *audit.Auditor
+	tape        *tape
+	lanes       int // of the tape, one for each reader
+	undecodable atomic.Pointer[error]
 	// stations, if any, limits the feeds to what those stations reported.
 	stations []uint64
 	// part, if set, is the shards that are read live. They are read whole, so
@@ -70,7 +73,7 @@ func (r *run) joinAsConsumer(ctx context.Context) (c *client.Client, leave func(
 
 func (r *run) newFeeds(c *client.Client, name string) *feeds {
 	f := &feeds{
-		client: c, name: name, auditor: r.Auditor, verdictsAfter: r.VerdictsAfter, subscribe: r.Subscribe, shards: r.shards,
+		client: c, name: name, auditor: r.Auditor, tape: r.tape, verdictsAfter: r.VerdictsAfter, subscribe: r.Subscribe, shards: r.shards,
 		opened: make(chan struct{}), release: make(chan struct{}), caughtUp: make(chan struct{}),
 	}
 	if share := r.Traffic.share; share.Of > 1 { // or the nodes would send both feeds whole to every share
@@ -107,9 +110,10 @@ func (f *feeds) run(ctx context.Context) error {
 			if !live || !f.split() {
 				s.options.Stations = f.stations
 			}
-			s.read = f.readings(s.options)
 			if verdicts {
 				s.read = f.verdicts(s.options)
+			} else {
+				s.read = f.readings(s.options)
 			}
 			streams.Go(func() error {
 				if live {
@@ -132,18 +136,48 @@ func (f *feeds) run(ctx context.Context) error {
 	return nil
 }
 
+// A lane is where one reader's work goes on the tape.
+type lane struct {
+	tape   *tape
+	number int
+}
+
+func (f *feeds) newLane() lane {
+	f.lanes++
+	return lane{f.tape, f.lanes}
+}
+
+func (l lane) add(bytes int, work func()) { l.tape.add(feeding, l.number, bytes, work) }
+
+func (l lane) onStream(servedBy func(uint32, string)) func(uint32, string) {
+	return func(shard uint32, node string) { l.add(0, func() { servedBy(shard, node) }) }
+}
+
+// auditLater gives each the records of a batch that has come just now, in the runs that inTurn makes.
+func auditLater[R record](f *feeds, l lane, d *decoder[R], times *timetable, encoded []byte, next uint64, each func(time.Time, []R, uint64)) {
+	now := time.Now()
+	l.add(cap(encoded), func() {
+		records, err := d.all(encoded)
+		if err != nil {
+			f.undecodable.CompareAndSwap(nil, &err)
+		}
+		inTurn(times, now, records, next, each)
+	})
+}
+
 func (f *feeds) readings(options client.ReadOptions) readFunc {
-	reader := f.auditor.Reader(f.name)
+	reader, lane, records := f.auditor.Reader(f.name), f.newLane(), &decoder[*api.Reading]{decode: decodeReading}
 	reader.Filtered = options.Stations != nil
 	return func(ctx context.Context, options client.ReadOptions, handle func(batch) error) error {
-		options.OnStream, options.InDoubt = reader.ServedBy, true // a restored cluster may still be delivering others' readings
-		return f.client.ReadReadings(ctx, options, func(b *api.ReadingBatch) error {
+		options.OnStream = lane.onStream(reader.ServedBy)
+		return f.client.ReadEncodedReadings(ctx, options, func(encoded *client.EncodedBatch[api.ReadingBatch]) error {
+			b := &encoded.Head
 			return handle(batch{b.Shard, b.NextOffset, b.EndOffset, func(times *timetable) {
-				inTurn(times, b.Readings, b.NextOffset, func(at time.Time, readings []*api.Reading, next uint64) {
+				auditLater(f, lane, records, times, encoded.Records, b.NextOffset, func(at time.Time, readings []*api.Reading, next uint64) {
 					reader.Readings(at, &api.ReadingBatch{Shard: b.Shard, Readings: readings, NextOffset: next})
 				})
-				if b.Children != nil {
-					reader.Readings(time.Now(), &api.ReadingBatch{Shard: b.Shard, NextOffset: b.NextOffset, Children: b.Children})
+				if now := time.Now(); b.Children != nil {
+					lane.add(0, func() { reader.Readings(now, b) })
 				}
 				f.handled.Store(b.Shard, b.NextOffset)
 			}})
@@ -153,14 +187,19 @@ func (f *feeds) readings(options client.ReadOptions) readFunc {
 
 // followSubscription passes over the readings from before the run, and calls opened as each shard gets past them.
 func (f *feeds) followSubscription(ctx context.Context, opened func()) error {
-	reader, open := f.auditor.Reader(f.name), map[uint32]bool{}
+	const decodedSize = 4 // times that on the wire, or about
+	reader, lane, open := f.auditor.Reader(f.name), lane{tape: f.tape}, map[uint32]bool{}
+	enter := func(b *api.ReadingBatch) {
+		now := time.Now()
+		lane.add(decodedSize*b.SizeVT(), func() { reader.Readings(now, b) })
+	}
 	return f.client.NewSubscription(f.name, client.SubscribeOptions{}).Run(ctx, func(b *api.ReadingBatch) error {
 		switch number := int(b.Shard); {
 		case open[b.Shard] || !f.shards.Has(number):
-			reader.Readings(time.Now(), b)
+			enter(b)
 		case b.NextOffset >= b.EndOffset && !f.shards.Sealed(number):
 			open[b.Shard] = true
-			reader.Readings(time.Now(), &api.ReadingBatch{Shard: b.Shard, NextOffset: b.NextOffset})
+			enter(&api.ReadingBatch{Shard: b.Shard, NextOffset: b.NextOffset})
 			opened()
 		}
 		return nil
@@ -168,18 +207,27 @@ func (f *feeds) followSubscription(ctx context.Context, opened func()) error {
 }
 
 func (f *feeds) verdicts(options client.ReadOptions) readFunc {
-	reader := f.auditor.VerdictReader(f.name)
+	reader, lane, records := f.auditor.VerdictReader(f.name), f.newLane(), &decoder[*api.Verdict]{decode: decodeVerdict}
 	reader.Filtered = options.Stations != nil
 	return func(ctx context.Context, options client.ReadOptions, handle func(batch) error) error {
-		options.OnStream = reader.ServedBy
-		return f.client.ReadVerdicts(ctx, options, func(b *api.VerdictBatch) error {
+		options.OnStream = lane.onStream(reader.ServedBy)
+		return f.client.ReadEncodedVerdicts(ctx, options, func(encoded *client.EncodedBatch[api.VerdictBatch]) error {
+			b := &encoded.Head
 			return handle(batch{b.Shard, b.NextOffset, b.EndOffset, func(times *timetable) {
-				inTurn(times, b.Verdicts, b.NextOffset, func(at time.Time, verdicts []*api.Verdict, next uint64) {
+				auditLater(f, lane, records, times, encoded.Records, b.NextOffset, func(at time.Time, verdicts []*api.Verdict, next uint64) {
 					reader.Verdicts(at, &api.VerdictBatch{Shard: b.Shard, Verdicts: verdicts, NextOffset: next})
 				})
 			}})
 		})
 	}
+}
+
+// err is for once the tape has ended.
+func (f *feeds) err() error {
+	if err := f.undecodable.Load(); err != nil {
+		return fmt.Errorf("a node sent a record that cannot be decoded: %w", *err)
+	}
+	return nil
 }
 
 func (f *feeds) confirm(ctx context.Context) {

@@ -9,8 +9,8 @@ import (
 	"fernmoor.example/reweave/api"
 )
 
-// awaitEarlierPasses returns once no second pass can give a reading from an earlier run's reports. The
-// auditor was never told of those, and would call it wrong.
+// awaitEarlierPasses returns once no second pass can give a reading from an earlier run's
+// reports. It is for an auditor that cannot work those out, and would call it wrong.
 func (r *run) awaitEarlierPasses(ctx context.Context) error {
 	owed, err := r.awaitPasses(ctx, 15*time.Minute, "an earlier run's", hasUnexplained)
 	if err == nil && owed > 0 {
@@ -40,7 +40,8 @@ func (r *run) auditPasses(ctx context.Context, stations *stations, live liveFeed
 	if time.Since(began) < askEvery {
 		return nil
 	}
-	return r.drain(ctx, stations, live)
+	_, err = r.drain(ctx, stations, live)
+	return err
 }
 
 const askEvery = 250 * time.Millisecond

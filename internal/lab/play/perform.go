@@ -1,10 +1,12 @@
 package play
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
@@ -22,8 +24,12 @@ import (
 // play connects the consumer and the stations, performs, and fills in the result.
 func (r *run) play(ctx context.Context) error {
 	if r.Auditor == nil {
-		r.Auditor = audit.New(audit.Config{Audited: r.audited()})
+		r.Auditor = audit.New(audit.Config{Audited: r.audited(), Earlier: r.cast.earlier(), FrameBytes: r.Tape / 16})
 	}
+	if r.Sink == nil { // any other tells the auditor itself, as things happen
+		r.tape = newTape(r.Tape)
+	}
+	defer r.tape.end()
 	consumer, leave, err := r.joinAsConsumer(ctx)
 	if err != nil {
 		return err
@@ -34,8 +40,8 @@ func (r *run) play(ctx context.Context) error {
 	// running many times a second while the heap is small.
 	ballast := make([]byte, r.Traffic.garbage)
 	defer runtime.KeepAlive(ballast)
-	hugepage.Prefer(6 * r.Traffic.garbage)
-	stations := &stations{Auditor: r.Auditor, traffic: r.Traffic, remember: r.Remember}
+	hugepage.Prefer(6*r.Traffic.garbage + r.Tape)
+	stations := &stations{Auditor: r.Auditor, tape: r.tape, traffic: r.Traffic, firstID: firstID(r.cast.roster.runs, r.Traffic.share.Index), remember: r.Remember}
 	stations.period, r.Station.Linger = r.Traffic.lingering(r.Station.Linger)
 	tally := newTally(r.Traffic.fleet, r.Traffic.repeatsWithin)
 
@@ -46,7 +52,6 @@ func (r *run) play(ctx context.Context) error {
 		defer stopReading()
 		defer stations.close()
 		if r.Sink == nil {
-			r.Sink = stations
 			if err := stations.connect(ctx, r.Authority, r.servers, r.Station); err != nil {
 				return err
 			}
@@ -76,9 +81,12 @@ func (r *run) play(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		return r.drain(ctx, stations, bothFeeds)
+		_, err := r.drain(ctx, stations, bothFeeds)
+		return err
 	})
-	if err := group.Wait(); err != nil {
+	err = group.Wait()
+	r.tape.end()
+	if err = cmp.Or(err, feeds.err()); err != nil {
 		if r.Auditor.Progress().Err() != nil { // a broken promise may be why the run ended, and needs its evidence
 			return errors.Join(err, r.Auditor.Finish().Err())
 		}
@@ -90,6 +98,7 @@ func (r *run) play(ctx context.Context) error {
 	tally.finish()
 	res.ByType = r.byType()
 	addUnclean(res.Timeline, r.Auditor.NoCleanCopy())
+	res.PlayerMicrosPerReport = ratio(float64(r.loadCPU.Microseconds()), float64(res.Reports))
 	res.IdealSplice, res.RecoveredShare = tally.idealSplice, ratio(res.Recovered, res.NoCleanCopy)
 	today := ratio(tally.airtime(frame.Plain), float64(res.Readings-res.NoCleanCopy))
 	res.AirtimePerReading = ratio(ratio(tally.airtime(fleet.Profile), float64(res.Delivered)), today)
@@ -150,12 +159,13 @@ func (r *run) audited() func(uint64) bool {
 
 // perform plays the log, and measures until the cluster owes nothing.
 func (r *run) perform(ctx context.Context, stations *stations, tally *tally, live liveFeeds) error {
+	schedule := r.schedule(ctx, stations, tally)
+	defer schedule.close()
 	start, err := r.awaitStart(ctx)
 	if err != nil {
 		return err
 	}
-	nodes, err := watchNodes(ctx, r.admin, r.Local)
-	if err != nil {
+	if r.nodes, err = watchNodes(ctx, r.admin, r.Local); err != nil {
 		return err
 	}
 	cpuBefore := ownCPU()
@@ -164,31 +174,38 @@ func (r *run) perform(ctx context.Context, stations *stations, tally *tally, liv
 	var watchers errgroup.Group
 	watching, stopWatching := context.WithCancel(ctx)
 	watchers.Go(func() error {
-		every(watching, time.Second, func() { _ = nodes.sample(watching) }) // a fault may hide the nodes for a time
+		every(watching, time.Second, func() { _ = r.nodes.sample(watching) }) // a fault may hide the nodes for a time
 		return nil
 	})
 	watchers.Go(func() error {
 		_ = sleepUntil(watching, start)
 		every(watching, r.Interval, func() {
-			if p := timeline.add(start, time.Now(), r.Auditor.Progress(), r.Auditor.Interval(), nodes.nodes()); r.OnPoint != nil {
-				r.OnPoint(p)
-			}
+			now := r.now()
+			r.tape.look(func() {
+				if p := timeline.add(start, now.at, r.Auditor.Progress(), r.Auditor.Interval(), now.nodes); r.OnPoint != nil {
+					r.OnPoint(p)
+				}
+			})
 		})
 		return nil
 	})
-	err = r.offer(ctx, start, stations, tally)
-	if err == nil {
-		err = r.drain(ctx, stations, live)
+	var end moment
+	if err = r.offer(ctx, start, schedule, cpuBefore); err == nil {
+		end, err = r.drain(ctx, stations, live)
 	}
 	stopWatching()
 	if err := errors.Join(err, watchers.Wait()); err != nil {
 		return err
 	}
+	if r.tape == nil { // or else the end is long past
+		_ = r.nodes.sample(ctx) // as above
+		end = r.now()
+	}
+	r.tape.catchUp()
 
 	res := &r.result
-	res.PlaySeconds, res.PlayerCPUSeconds = time.Since(start).Seconds(), (ownCPU() - cpuBefore).Seconds()
-	_ = nodes.sample(ctx) // as above
-	res.Nodes, res.Timeline = nodes.nodes(), timeline.points
+	res.PlaySeconds, res.PlayerCPUSeconds = end.at.Sub(start).Seconds(), (end.ownCPU - cpuBefore).Seconds()
+	res.Nodes, res.Timeline = end.nodes, slices.DeleteFunc(timeline.points, func(p Point) bool { return p.end.After(end.at) })
 	res.Shards = len(r.shards.Live())
 	if t, err := r.admin.Topology(ctx); err == nil { // as above
 		res.Shards = len(topology.LiveShards(t))
@@ -205,6 +222,33 @@ func (r *run) perform(ctx context.Context, stations *stations, tally *tally, liv
 		return nil
 	}
 	return r.auditPasses(ctx, stations, live)
+}
+
+// schedule begins to read the log, and encodes as much of it as a third of the tape's memory holds.
+func (r *run) schedule(ctx context.Context, stations *stations, tally *tally) *schedule {
+	var to outlet = stations
+	if r.Sink != nil {
+		to = oneByOne{r.Sink}
+	}
+	s := newSchedule(ctx, func(yield func(sim.Transmission) bool) {
+		for t := range r.Traffic.Log {
+			if tally.add(t); !yield(t) {
+				return
+			}
+		}
+	}, r.cast.speaking, to, stations.period)
+	if r.tape == nil {
+		return s
+	}
+	if !r.StartAt.IsZero() {
+		const collecting = 2 * time.Second
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, r.StartAt.Add(-collecting))
+		defer cancel()
+	}
+	r.Logf("Encoded the first %.1f s of the log.", s.encodeAhead(ctx, r.Tape/3).Seconds())
+	runtime.GC() // so that the load reuses the memory which that has touched
+	return s
 }
 
 // awaitStart returns shortly before the log begins, with the time when it does.
@@ -224,17 +268,11 @@ func (r *run) awaitStart(ctx context.Context) (time.Time, error) {
 const noticeablyLateMs = 25
 
 // offer returns once the last report has been offered and the faults are over.
-func (r *run) offer(ctx context.Context, start time.Time, stations *stations, tally *tally) error {
+func (r *run) offer(ctx context.Context, start time.Time, schedule *schedule, cpuBefore time.Duration) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		late := scheduleInTurns(ctx, func(yield func(sim.Transmission) bool) {
-			for t := range r.Traffic.Log {
-				tally.add(t)
-				if !yield(t) {
-					return
-				}
-			}
-		}, r.cast.speaking, start, r.Sink, stations.period)
+		late := schedule.play(ctx, start)
+		r.loadCPU = ownCPU() - cpuBefore
 		r.result.PlayerLateP99Ms, r.result.PlayerLateMaxMs = float64(late.ValueAtQuantile(99))/1000, float64(late.Max())/1000
 		if ms := r.result.PlayerLateP99Ms; ms > noticeablyLateMs && ctx.Err() == nil {
 			r.Logf("This machine was short of CPU: the player itself was %.0f ms late at p99, which is part of every wait.", ms)
@@ -289,45 +327,6 @@ func (r *run) splitAll(ctx context.Context, start time.Time) error {
 	r.result.SplitSeconds = time.Since(began).Seconds()
 	r.Logf("Split them in %.1f s.", r.result.SplitSeconds)
 	return nil
-}
-
-// liveFeeds says which feeds are being read in all their shards.
-type liveFeeds struct{ readings, verdicts bool }
-
-var bothFeeds = liveFeeds{readings: true, verdicts: true}
-
-// drain waits until the live feeds owe nothing, or until nothing has changed for
-// well over the deadline. What is owed then counts as lost.
-func (r *run) drain(ctx context.Context, stations *stations, live liveFeeds) error {
-	const poll, patience = 50 * time.Millisecond, audit.Deadline * 3 / 2
-	quiet := 500 * time.Millisecond // for a duplicate to show
-	if !live.verdicts {
-		quiet = audit.Deadline / 2 // for the nodes to finish with the copies that they hold
-	}
-	var last audit.Pending
-	for began, changed := time.Now(), time.Now(); ; {
-		owed := r.Auditor.Pending()
-		owed.Unacked -= stations.abandoned.Load()
-		if !live.verdicts {
-			owed.Unresolved = 0
-		}
-		if !live.readings {
-			owed.Readings = 0
-		}
-		if owed != last {
-			if owed.Unacked > 0 && owed.Unacked < last.Unacked && time.Since(began) > r.Drain {
-				r.Logf("The stations give up %d reports, %v after the last was due.", owed.Unacked, r.Drain)
-				stations.giveUp()
-			}
-			last, changed = owed, time.Now()
-		}
-		if still := time.Since(changed); still > patience || owed.None() && still > quiet {
-			return nil
-		}
-		if err := sleepUntil(ctx, time.Now().Add(poll)); err != nil {
-			return err
-		}
-	}
 }
 
 func sleepUntil(ctx context.Context, t time.Time) error {

@@ -40,6 +40,11 @@ type Config struct {
 	Auditor *audit.Auditor
 	// Sink, if set, takes the reports in place of the run's own stations, and tells Auditor of them.
 	Sink Sink
+	// Tape is about how many bytes the run may fill to take work out of the load: it encodes the log before, and audits
+	// after. That halves its CPU during the load, and more, for as long as the memory lasts, at 450 bytes a report.
+	// It is off by default, since the run then takes longer, and OnPoint and Auditor lag. Turn it on to overload
+	// a cluster, or to time one that shares this machine. It does not apply with a Sink. See journal/cheap-load.md.
+	Tape int
 
 	// StartAt is when the log begins; by default, once all is ready. Shares need it.
 	StartAt time.Time
@@ -86,6 +91,9 @@ type run struct {
 	servers []string
 	shards  *shardmap.Map
 	cast    *cast
+	tape    *tape
+	nodes   *nodeWatch
+	loadCPU time.Duration // the player's, until the last report was offered
 	result  Result
 }
 
@@ -128,8 +136,10 @@ func Run(ctx context.Context, config Config) (Result, error) {
 			return Result{}, err
 		}
 	}
-	if err := r.awaitEarlierPasses(ctx); err != nil {
-		return Result{}, err
+	if r.Auditor != nil || r.cast.earlier() == nil {
+		if err := r.awaitEarlierPasses(ctx); err != nil {
+			return Result{}, err
+		}
 	}
 	if err := r.awaitImportsPasses(ctx); err != nil {
 		return Result{}, err

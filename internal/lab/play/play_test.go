@@ -1,13 +1,16 @@
 package play
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/timing"
@@ -39,10 +42,20 @@ func calm(s *sim.Scenario) {
 	s.Damaged, s.Duration, s.Meters = 0, 400*time.Millisecond, 100
 }
 
-func TestALogPlaysThroughAKill(t *testing.T) {
+// withEachTape runs a test with a live audit, with a tape that soon fills, and with one that holds all.
+func withEachTape(t *testing.T, test func(t *testing.T, tape int)) {
+	t.Parallel()
+	for name, tape := range map[string]int{"live": 0, "short": 200_000, "whole": 100_000_000} {
+		t.Run(name, func(t *testing.T) { test(t, tape) })
+	}
+}
+
+func TestALogPlaysThroughAKill(t *testing.T) { withEachTape(t, playThroughAKill) }
+
+func playThroughAKill(t *testing.T, tape int) {
 	cluster, _ := smallCluster(t)
 	fleet, _, log := scenario(t, frame.Strong, func(s *sim.Scenario) { brief(s); s.Noise = 0.1 })
-	r, err := Run(t.Context(), Config{Traffic: FromLog(fleet, log, 20_000), Local: cluster, KillAt: new(500 * time.Millisecond)})
+	r, err := Run(t.Context(), Config{Traffic: FromLog(fleet, log, 20_000), Local: cluster, KillAt: new(500 * time.Millisecond), Tape: tape, Interval: 200 * time.Millisecond})
 	if err != nil || r.Err() != nil {
 		t.Fatal(err, r.Err())
 	}
@@ -69,6 +82,13 @@ func TestALogPlaysThroughAKill(t *testing.T) {
 	if r.Recovered < r.IdealSplice/2 || r.IdealSplice == 0 {
 		t.Errorf("recovered %d, where ideal splicing gives %d", r.Recovered, r.IdealSplice)
 	}
+	var offered, at float64
+	for _, p := range r.Timeline {
+		offered, at = offered+p.OfferedPerS*(p.Seconds-at), p.Seconds
+	}
+	if math.Round(offered) != float64(reports) || at > r.PlaySeconds {
+		t.Errorf("the timeline has %.1f of %d reports, and ends at %.1f of %.1f s", offered, reports, at, r.PlaySeconds)
+	}
 	if cluster.Node(r.KilledNode).Running() || r.FailoverMs == 0 || r.Reconnects == 0 || len(r.Nodes) != 3 {
 		t.Errorf("the kill does not show: %+v", r)
 	}
@@ -82,7 +102,7 @@ func TestRunsSplitEveryShardAndFollowTheChildren(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		r, err := Run(t.Context(), Config{Traffic: traffic, Local: cluster, SplitAt: new(100 * time.Millisecond), VerdictsAfter: shards == 12})
+		r, err := Run(t.Context(), Config{Traffic: traffic, Local: cluster, SplitAt: new(100 * time.Millisecond), VerdictsAfter: shards == 12, Tape: (shards - 12) << 20})
 		if err != nil || r.Err() != nil {
 			t.Fatal(err, r.Err())
 		}
@@ -190,6 +210,7 @@ func TestOneClusterServesManyRuns(t *testing.T) {
 	for index := range shares {
 		config := generated(frame.Lean, 2, sim.Share{Index: index, Of: 2})
 		config.SplitFeeds = index == 1 // each way of reading is complete by itself
+		config.Tape = index << 24
 		playing.Go(func() { shares[index] = playBy(runTogether, "a share", config, 0) })
 	}
 	playing.Wait()
@@ -256,13 +277,34 @@ func TestLostReadingsFailTheRun(t *testing.T) {
 	}
 }
 
-func TestStationsGiveUpOnAClusterThatCannotKeepUp(t *testing.T) {
+func TestATapeFindsAWrongReading(t *testing.T) {
+	cluster, _ := smallCluster(t)
+	fleet, _, log := scenario(t, frame.Lean, calm)
+	last := log[len(log)-1]
+	last.FCnt += 50
+	r, err := Run(t.Context(), Config{Traffic: FromLog(fleet, log, 0), Local: cluster, Tape: 1 << 24,
+		During: func(ctx context.Context, _ time.Time, fleet sim.Fleet) error {
+			station, err := FromLog(fleet, log, 0).dial(ctx, cluster.Authority, cluster.Admin.Servers(), 999, client.StationOptions{})
+			if err != nil {
+				return err
+			}
+			defer station.Close()
+			return cmp.Or(station.Offer(&api.Report{Id: 1, Frame: fleet.AppendFrame(nil, &last), DataRate: 7, Crc: api.RadioCRC_RADIO_CRC_ABSENT}, time.Time{}), station.Flush(ctx))
+		}})
+	if err != nil || r.Wrong != 1 || r.Count(audit.AnswerUnoffered) != 1 {
+		t.Errorf("%v, %v", err, r.Err())
+	}
+}
+
+func TestStationsGiveUpOnAClusterThatCannotKeepUp(t *testing.T) { withEachTape(t, giveUp) }
+
+func giveUp(t *testing.T, tape int) {
 	long.Skip(t)
 	t.Parallel()
 	slow := func(uint32) []string { return []string{"--station-rate", "5"} }
 	cluster := clustertest.Start(t, localcluster.Config{Shards: 6, ServeFlags: slow})
 	fleet, _, log := scenario(t, frame.Lean, func(s *sim.Scenario) { calm(s); s.Meters, s.Stations, s.Rate = 5000, 2, 5000 })
-	r, err := Run(t.Context(), Config{Traffic: FromLog(fleet, log, 0), Local: cluster, Drain: time.Second, VerdictsAfter: true})
+	r, err := Run(t.Context(), Config{Traffic: FromLog(fleet, log, 0), Local: cluster, Drain: time.Second, VerdictsAfter: true, Tape: tape})
 	if err != nil || r.Err() != nil {
 		t.Fatal(err, r.Err())
 	}

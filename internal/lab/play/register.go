@@ -1,8 +1,10 @@
 package play
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"sort"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
@@ -56,6 +58,29 @@ func newCast(ctx context.Context, admin *client.Client, t Traffic, r roster, hel
 func (c *cast) lastEarlier(meter uint32) uint32 {
 	p := c.traffic.population
 	return p.Reading(c.base.Seed, meter, uint32(p.Earlier)-1).FCnt
+}
+
+// earlier returns what the auditor needs to check the late readings of earlier runs, or nil if those cannot be worked out.
+// They can if all were scenarios of this fleet, with no surprises.
+func (c *cast) earlier() func(devEUI uint64, fcnt uint32) ([]byte, bool) {
+	r, t := c.roster, &c.traffic
+	if t.generator == nil || r.generation > 0 || r.surprised || r.runs == 0 {
+		return nil
+	}
+	return func(devEUI uint64, fcnt uint32) ([]byte, bool) {
+		meter, ours := c.base.Meter(frame.EUI64(devEUI))
+		if !ours || int(meter) >= r.meters {
+			return nil, false
+		}
+		reading := func(round int) sim.Sent {
+			return t.population.Reading(c.base.Seed, meter, uint32(t.population.Earlier+round))
+		}
+		round, found := sort.Find(t.generator.RoundsBefore(meter, r.meters, r.turn(Traffic{meters: r.meters})), func(i int) int { return cmp.Compare(fcnt, reading(i).FCnt) })
+		if !found {
+			return nil, false
+		}
+		return c.base.AppendPayload(nil, &sim.Transmission{Meter: meter, FCnt: fcnt, Payload: reading(round).Payload}), true
+	}
 }
 
 // A member is one meter of the cast.

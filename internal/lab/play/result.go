@@ -70,6 +70,8 @@ type Result struct {
 	PlayerLateP99Ms  float64 `json:"player_late_p99_ms"`
 	PlayerLateMaxMs  float64 `json:"player_late_max_ms"`
 	PlayerCPUSeconds float64 `json:"player_cpu_s"`
+	// PlayerMicrosPerReport covers the time from the start until the last report was offered.
+	PlayerMicrosPerReport float64 `json:"player_us_per_report"`
 
 	Timeline []Point `json:"timeline,omitzero"`
 }
@@ -113,6 +115,9 @@ func (r Result) WriteText(out io.Writer) error {
 	}
 	line("  ideal splicing\t%d (%.1f%%)", r.IdealSplice, 100*ratio(r.IdealSplice, r.NoCleanCopy))
 	line("airtime per delivered reading\t%.3f of today's", r.AirtimePerReading)
+	if r.FromEarlierRuns > 0 {
+		line("late readings of earlier runs\t%d", r.FromEarlierRuns)
+	}
 	line("wrong, duplicate\t%d, %d", r.Wrong, r.Duplicates)
 	line("clean yet missed, unresolved\t%d, %d", r.CleanMissed, r.AckedUnresolved)
 	line("failed trials of a tag, of a MIC\t%d, %d", r.FailedTagTrials, r.FailedMICTrials)
@@ -139,6 +144,6 @@ func (r Result) WriteText(out io.Writer) error {
 	if r.CPUMicrosPerReport > 0 {
 		line("CPU of all nodes\t%.1f µs a report", r.CPUMicrosPerReport)
 	}
-	line("the player itself\t%.1f CPU-s; late by %.1f ms at p99, %.1f at most", r.PlayerCPUSeconds, r.PlayerLateP99Ms, r.PlayerLateMaxMs)
+	line("the player itself\t%.1f µs a report under load; late by %.1f ms at p99, %.1f at most", r.PlayerMicrosPerReport, r.PlayerLateP99Ms, r.PlayerLateMaxMs)
 	return w.Flush()
 }

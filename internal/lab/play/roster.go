@@ -26,7 +26,7 @@ import (
 //
 //	next counter 32 | address below the prefix 25
 //	meters 30 | overwritten 1 | generation 6 | used 20
-//	begun 30 | check of the traffic's digest 27
+//	begun 30 | surprised 1 | runs 8 | check of the traffic's digest 18
 type roster struct {
 	profile api.Profile
 	meters  int
@@ -38,12 +38,17 @@ type roster struct {
 	digest      uint64 // of the traffic for which the meters were registered
 	// overwritten says that a log's meters have taken the place of some.
 	overwritten bool
+	// surprised says that some readings of this generation were not as their meters' series have them.
+	surprised bool
+	runs      uint8 // it wraps
 }
 
 const (
 	rosterEUI           = 0x02fc_0000_0000_0000
 	usedBits, epochBits = 20, 26
-	checkBits           = 27
+	checkBits           = 18
+	surprisedAt         = checkBits + 8
+	begunAt             = surprisedAt + 1
 	maxUsed             = 1<<usedBits - 1
 	generations         = 1 << (epochBits - usedBits)
 	addressBits         = 32 - frame.PrefixBits
@@ -72,7 +77,7 @@ func loadRoster(ctx context.Context, admin *client.Client, t Traffic) (r roster,
 	r = roster{
 		profile: s.Profile, meters: int(first >> (epochBits + 1)), overwritten: first>>epochBits&1 == 1,
 		generation: uint8(first >> usedBits % generations), used: uint32(first & maxUsed),
-		begun: uint32(second >> checkBits), digest: t.digest,
+		begun: uint32(second >> begunAt), surprised: second>>surprisedAt&1 == 1, runs: uint8(second >> checkBits), digest: t.digest,
 	}
 	fits := r.profile == fresh.profile && r.meters >= t.meters && r.check() == second%(1<<checkBits) && (t.generator == nil || !r.overwritten)
 	if fits && r.after(t).used < maxUsed {
@@ -81,7 +86,7 @@ func loadRoster(ctx context.Context, admin *client.Client, t Traffic) (r roster,
 	if r.generation+1 == generations {
 		return r, false, errors.New("this cluster has had as many fleets as it can; use a new one")
 	}
-	fresh.generation = r.generation + 1
+	fresh.generation, fresh.runs = r.generation+1, r.runs
 	return fresh, false, nil
 }
 
@@ -111,6 +116,7 @@ func (r roster) turn(t Traffic) uint64 {
 
 // after is the roster once the traffic has been played.
 func (r roster) after(t Traffic) roster {
+	r.runs, r.surprised = r.runs+1, r.surprised || t.surprises
 	if t.generator == nil {
 		r.used, r.overwritten = min(r.used+1, maxUsed), true
 		return r
@@ -132,7 +138,10 @@ func (r roster) storeUnlessHeld(ctx context.Context, admin *client.Client, t Tra
 }
 
 func (r roster) store(ctx context.Context, admin *client.Client) error {
-	first, second := uint64(r.meters)<<(epochBits+1)|uint64(r.epoch()), uint64(r.begun)<<checkBits|r.check()
+	first, second := uint64(r.meters)<<(epochBits+1)|uint64(r.epoch()), uint64(r.begun)<<begunAt|uint64(r.runs)<<checkBits|r.check()
+	if r.surprised {
+		second |= 1 << surprisedAt
+	}
 	if r.overwritten {
 		first |= 1 << epochBits
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"iter"
 	"runtime"
-	"sync"
 	"time"
 
 	"fernmoor.example/reweave/internal/lab/sim"
@@ -15,27 +14,21 @@ func Rush(ctx context.Context, log iter.Seq[sim.Transmission], fleet sim.Fleet, 
 	const perWorker = 4096
 	workers := make([]*worker, runtime.GOMAXPROCS(0))
 	for i := range workers {
-		workers[i] = &worker{fleet: fleet, start: start, sink: sink, all: workers, outboxes: make([]bucket, len(workers))}
-	}
-	together := func(do func(i int, w *worker)) {
-		var running sync.WaitGroup
-		for i, w := range workers {
-			running.Go(func() { do(i, w) })
-		}
-		running.Wait()
+		workers[i] = &worker{fleet: fleet, outlet: oneByOne{sink}, all: workers, outboxes: make([]bucket, len(workers))}
 	}
 	round := make([]sim.Transmission, 0, perWorker*len(workers))
 	flush := func() {
-		together(func(i int, w *worker) {
+		together(workers, func(i int, w *worker) {
 			for j := i * len(round) / len(workers); j < (i+1)*len(round)/len(workers); j++ {
 				w.encode(&round[j])
 			}
 		})
-		together(func(i int, w *worker) {
+		together(workers, func(i int, w *worker) {
 			for _, from := range workers {
 				w.taken.take(&from.outboxes[i])
 			}
-			w.hand(&w.taken)
+			w.taken.sort()
+			w.outlet.take(&w.taken, start)
 			w.taken.empty()
 		})
 		round = round[:0]

@@ -5,7 +5,6 @@ import (
 	"iter"
 	"math"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,32 +37,66 @@ type Sink interface {
 	Offer(station uint32, report *api.Report, origin audit.Origin, due time.Time)
 }
 
+// An outlet is a Sink that takes a tick's copies together.
+type outlet interface {
+	Sent(audit.Transmission) audit.Origin
+	// take is given a sorted bucket, and reports whether it keeps that.
+	take(b *bucket, start time.Time) (kept bool)
+}
+
+// oneByOne makes an outlet of a Sink.
+type oneByOne struct{ Sink }
+
+func (o oneByOne) take(b *bucket, start time.Time) bool {
+	for c, r := range b.reports {
+		o.Offer(c.station, r, c.origin, start.Add(c.due))
+	}
+	return false
+}
+
 // Schedule plays a log in real time, in an open loop: nothing that the sink does
 // moves a later report's time. It returns how late it was itself, in microseconds.
 func Schedule(ctx context.Context, log iter.Seq[sim.Transmission], fleet sim.Fleet, start time.Time, sink Sink) *hdr.Histogram {
-	return scheduleInTurns(ctx, log, fleet, start, sink, tick)
+	s := newSchedule(ctx, log, fleet, oneByOne{sink}, tick)
+	defer s.close()
+	return s.play(ctx, start)
 }
 
-// scheduleInTurns offers each station its reports together, once in every period. The stations'
+// A schedule offers each station its reports together, once in every period. The stations'
 // turns are spread evenly over it. The wait for a turn is not the schedule's own lateness.
-func scheduleInTurns(ctx context.Context, log iter.Seq[sim.Transmission], fleet sim.Fleet, start time.Time, sink Sink, period time.Duration) *hdr.Histogram {
-	chunks := make(chan []sim.Transmission, chunksAhead)
-	var running sync.WaitGroup
+type schedule struct {
+	workers []*worker
+	chunks  chan []sim.Transmission
+	close   func() // returns once the log is no longer being read
+}
+
+// newSchedule begins to read the log.
+func newSchedule(ctx context.Context, log iter.Seq[sim.Transmission], fleet sim.Fleet, to outlet, period time.Duration) *schedule {
 	// Half of the cores, since the sockets and the feeds cost more than this.
-	workers, encoding := make([]*worker, min(1+runtime.GOMAXPROCS(0)/2, 12)), new(atomic.Int32)
-	for i := range workers {
-		workers[i] = &worker{
-			fleet: fleet, start: start, sink: sink, period: int64(period / tick), late: newLateness(),
-			all: workers, encoding: encoding, outboxes: make([]bucket, len(workers)), wheel: map[int64]*bucket{},
+	s := &schedule{workers: make([]*worker, min(1+runtime.GOMAXPROCS(0)/2, 12)), chunks: make(chan []sim.Transmission, chunksAhead)}
+	encoding := new(atomic.Int32)
+	encoding.Store(int32(len(s.workers)))
+	for i := range s.workers {
+		s.workers[i] = &worker{
+			fleet: fleet, outlet: to, period: int64(period / tick), late: newLateness(),
+			all: s.workers, encoding: encoding, outboxes: make([]bucket, len(s.workers)), wheel: map[int64]*bucket{},
 		}
 	}
-	encoding.Store(int32(len(workers)))
-	for _, w := range workers {
-		running.Go(func() { w.run(ctx, chunks) })
+	ctx, cancel := context.WithCancel(ctx)
+	var reading sync.WaitGroup
+	reading.Go(func() { s.read(ctx, log) })
+	s.close = func() {
+		cancel()
+		reading.Wait()
 	}
+	return s
+}
+
+func (s *schedule) read(ctx context.Context, log iter.Seq[sim.Transmission]) {
+	defer close(s.chunks)
 	send := func(chunk []sim.Transmission) bool {
 		select {
-		case chunks <- chunk:
+		case s.chunks <- chunk:
 			return true
 		case <-ctx.Done():
 			return false
@@ -71,10 +104,9 @@ func scheduleInTurns(ctx context.Context, log iter.Seq[sim.Transmission], fleet 
 	}
 	chunk := make([]sim.Transmission, 0, chunkSize)
 	for t := range log {
-		chunk = append(chunk, t)
-		if len(chunk) == chunkSize {
+		if chunk = append(chunk, t); len(chunk) == chunkSize {
 			if !send(chunk) {
-				break
+				return
 			}
 			chunk = make([]sim.Transmission, 0, chunkSize)
 		}
@@ -82,13 +114,46 @@ func scheduleInTurns(ctx context.Context, log iter.Seq[sim.Transmission], fleet 
 	if len(chunk) > 0 {
 		send(chunk)
 	}
-	close(chunks)
-	running.Wait()
+}
+
+// encodeAhead encodes the start of the log before it plays, until that fills about so many bytes or ctx ends.
+// It returns how far into the log it has got.
+func (s *schedule) encodeAhead(ctx context.Context, bytes int) time.Duration {
+	var used, reached atomic.Int64
+	together(s.workers, func(_ int, w *worker) {
+		for used.Load() < int64(bytes) && ctx.Err() == nil {
+			chunk, open := <-s.chunks
+			if !open {
+				return
+			}
+			w.encodeAll(chunk)
+			used.Add(int64(w.collect()) * 3 / 2) // buckets grow by doubling
+			reached.Store(int64(chunk[len(chunk)-1].At))
+		}
+	})
+	together(s.workers, func(_ int, w *worker) { w.collect() })
+	return time.Duration(reached.Load())
+}
+
+// play returns how late it was, in microseconds.
+func (s *schedule) play(ctx context.Context, start time.Time) *hdr.Histogram {
+	together(s.workers, func(_ int, w *worker) {
+		w.start = start
+		w.run(ctx, s.chunks)
+	})
 	late := newLateness()
-	for _, w := range workers {
+	for _, w := range s.workers {
 		late.Merge(w.late)
 	}
 	return late
+}
+
+func together(workers []*worker, do func(i int, w *worker)) {
+	var running sync.WaitGroup
+	for i, w := range workers {
+		running.Go(func() { do(i, w) })
+	}
+	running.Wait()
 }
 
 func newLateness() *hdr.Histogram { return hdr.New(1, time.Hour.Microseconds(), 2) }
@@ -98,7 +163,7 @@ func newLateness() *hdr.Histogram { return hdr.New(1, time.Hour.Microseconds(), 
 type worker struct {
 	fleet  sim.Fleet
 	start  time.Time
-	sink   Sink
+	outlet outlet
 	period int64 // in ticks
 	late   *hdr.Histogram
 
@@ -113,46 +178,8 @@ type worker struct {
 	wheel  map[int64]*bucket // by tick; none is before cursor
 	cursor int64
 	spare  []*bucket
-	order  []uint64 // scratch: | station (32 bits) | place in a bucket (32) |
 
 	sent, payload, phy, heard []byte
-	report                    api.Report
-}
-
-// A bucket holds some copies. They hold no pointers, so
-// the seconds' worth that wait cost the garbage collector nothing.
-type bucket struct {
-	copies []waiting
-	frames []byte // one after another
-}
-
-func (b *bucket) add(c waiting, frame []byte) {
-	c.frameAt, c.size = uint32(len(b.frames)), uint8(len(frame))
-	b.copies, b.frames = append(b.copies, c), append(b.frames, frame...)
-}
-
-func (b *bucket) frame(c *waiting) []byte { return b.frames[c.frameAt:][:c.size] }
-
-// take moves all of another bucket's copies here.
-func (b *bucket) take(from *bucket) {
-	for i := range from.copies {
-		b.add(from.copies[i], from.frame(&from.copies[i]))
-	}
-	from.empty()
-}
-
-func (b *bucket) empty() { b.copies, b.frames = b.copies[:0], b.frames[:0] }
-
-type waiting struct {
-	crcHeard                   uint16
-	due                        time.Duration
-	station                    uint32
-	origin                     audit.Origin
-	frequency, tmst, frameAt   uint32
-	repeat                     int32
-	rssi, snrQuarter           int16
-	marks                      frame.Marks
-	spreadingFactor, crc, size uint8
 }
 
 func (w *worker) run(ctx context.Context, chunks <-chan []sim.Transmission) {
@@ -176,10 +203,7 @@ func (w *worker) run(ctx context.Context, chunks <-chan []sim.Transmission) {
 		}
 		switch {
 		case next != nil && next[0].At < now+lead:
-			for i := range next {
-				w.encode(&next[i])
-			}
-			w.passOn()
+			w.encodeAll(next)
 			next = nil
 		case last && len(w.wheel) == 0:
 			return
@@ -189,7 +213,11 @@ func (w *worker) run(ctx context.Context, chunks <-chan []sim.Transmission) {
 	}
 }
 
-func (w *worker) passOn() {
+// encodeAll passes each copy on to the worker that has its station.
+func (w *worker) encodeAll(chunk []sim.Transmission) {
+	for i := range chunk {
+		w.encode(&chunk[i])
+	}
 	for i, to := range w.all {
 		to.mu.Lock()
 		to.inbox.take(&w.outboxes[i])
@@ -197,8 +225,8 @@ func (w *worker) passOn() {
 	}
 }
 
-// collect puts the copies that have been passed here on the wheel.
-func (w *worker) collect() {
+// collect puts the copies that have been passed here on the wheel, and returns their bytes.
+func (w *worker) collect() (bytes int) {
 	w.mu.Lock()
 	w.taken, w.inbox = w.inbox, w.taken
 	w.mu.Unlock()
@@ -206,7 +234,8 @@ func (w *worker) collect() {
 		c := &w.taken.copies[i]
 		w.bucket(w.turn(c, w.cursor)).add(*c, w.taken.frame(c))
 	}
-	w.taken.empty()
+	defer w.taken.empty()
+	return w.taken.bytes()
 }
 
 // turn returns the first tick, from one on, at which a copy is due and its station has its turn.
@@ -227,18 +256,18 @@ func (w *worker) encode(t *sim.Transmission) {
 		w.payload = w.fleet.AppendPayload(w.payload[:0], t)
 		// A log has only valid uplinks.
 		w.phy, _ = frame.AppendPHYPayload(w.phy[:0], &s, t.Uplink(&s, w.payload))
-		origin = w.sink.Sent(audit.Transmission{
+		origin = w.outlet.Sent(audit.Transmission{
 			DevEUI: uint64(w.fleet.EUI(t.Meter)), FCnt: t.FCnt, Payload: w.payload, Frame: w.sent, PHYPayload: w.phy,
 		})
 	}
 	for _, c := range t.Copies {
 		w.heard = c.AppendHeard(w.heard[:0], w.sent)
-		crc, _ := w.fleet.CRCHeard(c, w.sent)
+		crc, passesCRC := w.fleet.CRCHeard(c, w.sent)
 		w.outboxes[c.Station%uint32(len(w.all))].add(waiting{
 			due: t.At + c.Lag, station: c.Station, origin: origin, repeat: int32(c.Repeat),
 			frequency: t.FreqHz, spreadingFactor: uint8(t.SF), crc: uint8(c.RadioCRC(layout.Profile())), marks: layout.Marks(w.heard),
 			rssi: int16(math.Round(float64(c.RSSI))), snrQuarter: int16(math.Round(4 * float64(c.SNR))),
-			tmst: c.Tmst(t.At), crcHeard: crc,
+			tmst: c.Tmst(t.At), crcHeard: crc, passesCRC: passesCRC,
 		}, w.heard)
 	}
 }
@@ -262,35 +291,15 @@ func (w *worker) offer(at int64) {
 	if b == nil {
 		return
 	}
-	w.hand(b)
+	b.sort()
+	kept := w.outlet.take(b, w.start)
 	done := time.Since(w.start)
 	for i := range b.copies {
 		planned := time.Duration(w.turn(&b.copies[i], 0)) * tick
 		_ = w.late.RecordValue(min(done-planned, time.Hour).Microseconds()) // it is in range
 	}
-	delete(w.wheel, at)
-	b.empty()
-	w.spare = append(w.spare, b)
-}
-
-// hand gives the sink a bucket's copies, station by station.
-func (w *worker) hand(b *bucket) {
-	w.order = w.order[:0]
-	for i := range b.copies {
-		w.order = append(w.order, uint64(b.copies[i].station)<<32|uint64(i))
-	}
-	slices.Sort(w.order)
-	for _, place := range w.order {
-		c, r := &b.copies[uint32(place)], &w.report
-		r.Frame = b.frame(c)
-		r.Marks, r.Crc = uint32(c.marks), api.RadioCRC(c.crc)
-		r.FrequencyHz, r.DataRate, r.Tmst = c.frequency, uint32(c.spreadingFactor), c.tmst
-		r.RssiDbm, r.SnrQuarterDb = int32(c.rssi), int32(c.snrQuarter)
-		if r.Radio = r.Radio[:0]; w.fleet.ReceivedCRC && r.Crc != api.RadioCRC_RADIO_CRC_ABSENT {
-			r.AddReceivedCRC(c.crcHeard)
-		}
-		for range 1 + c.repeat {
-			w.sink.Offer(c.station, r, c.origin, w.start.Add(c.due))
-		}
+	if delete(w.wheel, at); !kept {
+		b.empty()
+		w.spare = append(w.spare, b)
 	}
 }

@@ -3,6 +3,7 @@ package play
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,11 +16,13 @@ import (
 	"fernmoor.example/reweave/internal/pki"
 )
 
-// stations is the Sink that offers reports to a cluster, with one client and so
+// stations is the outlet that offers reports to a cluster, with one client and so
 // one TLS connection for each station, and records the exchange.
 type stations struct {
 	*audit.Auditor
+	tape     *tape
 	traffic  Traffic
+	firstID  uint64
 	period   time.Duration // between a station's turns
 	remember int64         // as in Config
 	byIndex  map[uint32]*station
@@ -33,15 +36,18 @@ type stations struct {
 
 type station struct {
 	*client.Station
-	lastID atomic.Uint64
+	lastID uint64 // only its worker changes it
 }
 
-// maxShares is what the report ids have room for. Stations on the edge of a
-// share serve two, which must not use the same ids. The ids take 5 bytes on the
-// wire, as a station's do after some years.
+// maxShares is what the report ids have room for. Stations on the edge of a share serve two, which must
+// not use the same ids. Nor must two runs, since a second pass may give a verdict in a later one.
+// A first run's ids take 5 bytes on the wire, as a station's do after some years.
 const maxShares = 256
 
-func firstID(share int) uint64 { return 1<<34 | uint64(share)<<26 }
+func firstID(run uint8, share int) uint64 { return (1+uint64(run))<<34 | uint64(share)<<26 }
+
+// stationLanes is how many lanes of the tape the stations share.
+const stationLanes = 64
 
 // connect returns once every station has a node that is ready for it. The caller
 // closes them, also after an error.
@@ -56,7 +62,7 @@ func (s *stations) connect(ctx context.Context, authority *pki.Authority, server
 			break
 		}
 		st, eui := new(station), StationEUI(index)
-		st.lastID.Store(firstID(t.share.Index))
+		st.lastID = s.firstID
 		s.byIndex[index] = st
 		dials.Go(func() (err error) {
 			own := s.recording(eui, options)
@@ -95,16 +101,15 @@ func (t Traffic) dial(ctx context.Context, authority *pki.Authority, servers []s
 // recording adds the callbacks that tell the auditor what a station hears.
 func (s *stations) recording(eui uint64, options client.StationOptions) client.StationOptions {
 	options.OnAck = func(ids []uint64) {
-		now := time.Now()
-		for _, id := range ids {
-			s.Acked(now, eui, id)
-		}
+		now, ids := time.Now(), slices.Clone(ids)
+		s.tape.add(answering, int(eui%stationLanes), 8*len(ids), func() {
+			for _, id := range ids {
+				s.Acked(now, eui, id)
+			}
+		})
 	}
 	options.OnRefusal = func(r *api.Refusal) {
-		for _, id := range r.Ids {
-			s.Refused(eui, id)
-		}
-		s.countRefusals(r.Reason.String(), len(r.Ids), r.Reason == api.RefusalReason_REFUSAL_REASON_MALFORMED)
+		s.refused(eui, slices.Clone(r.Ids), r.Reason.String(), r.Reason == api.RefusalReason_REFUSAL_REASON_MALFORMED)
 	}
 	connected := false
 	options.OnConnection = func(server string, err error) {
@@ -119,42 +124,67 @@ func (s *stations) recording(eui uint64, options client.StationOptions) client.S
 	return options
 }
 
-func (s *stations) countRefusals(reason string, n int, final bool) {
-	if final {
-		s.abandoned.Add(int64(n))
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.refusals[reason] += int64(n)
+// refused keeps ids. Final means that they will not be offered again.
+func (s *stations) refused(eui uint64, ids []uint64, reason string, final bool) {
+	s.tape.add(answering, int(eui%stationLanes), 8*len(ids), func() {
+		for _, id := range ids {
+			s.Refused(eui, id)
+		}
+		if final {
+			s.abandoned.Add(int64(len(ids)))
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.refusals[reason] += int64(len(ids))
+	})
 }
 
-// Sent implements Sink.
+// Sent implements outlet.
 func (s *stations) Sent(tx audit.Transmission) audit.Origin {
 	tx.Optional = s.traffic.stale(tx.DevEUI, tx.FCnt)
 	return s.Auditor.Sent(tx)
 }
 
-// Offer implements Sink. A repeat gets a new id, as it would from an agent whose
+// take implements outlet. A repeat gets a new id, as it would from an agent whose
 // forwarder sent it again, so the service cannot know it by its id.
-func (s *stations) Offer(index uint32, r *api.Report, origin audit.Origin, due time.Time) {
-	st, eui := s.byIndex[index], StationEUI(index)
-	r.Id = st.lastID.Add(1)
-	s.Offered(due, eui, r, origin)
-	if st.Offer(r, due) != nil {
-		// The service has fallen a whole queue behind, which is a refusal too.
-		s.Refused(eui, r.Id)
-		s.countRefusals("STATION_QUEUE_FULL", 1, true)
+func (s *stations) take(b *bucket, start time.Time) bool {
+	for c := range b.sorted {
+		st := s.byIndex[c.station]
+		c.id, st.lastID = st.lastID+1, st.lastID+1+uint64(c.repeat)
 	}
+	s.tape.add(offering, int(b.copies[0].station%stationLanes), b.bytes()*3/2, func() {
+		for c, r := range b.reports {
+			s.Offered(start.Add(c.due), StationEUI(c.station), r, c.origin)
+		}
+	})
+	for c, r := range b.reports {
+		if s.byIndex[c.station].Offer(r, start.Add(c.due)) != nil {
+			// The service has fallen a whole queue behind, which is a refusal too.
+			s.refused(StationEUI(c.station), []uint64{r.Id}, "STATION_QUEUE_FULL", true)
+		}
+	}
+	return s.tape != nil
+}
+
+// unanswered counts the reports that the stations are still offering.
+func (s *stations) unanswered() (reports int) {
+	for _, st := range s.byIndex {
+		reports += st.Pending()
+	}
+	return reports
 }
 
 // giveUp withdraws every report that still awaits its acknowledgement.
 func (s *stations) giveUp() {
 	for index, st := range s.byIndex {
-		for id := st.lastID.Load(); st.Pending() > 0; id-- {
+		var ids []uint64
+		for id := st.lastID; st.Pending() > 0; id-- {
 			if st.Withdraw(id) {
-				s.Refused(StationEUI(index), id)
-				s.countRefusals("GIVEN_UP", 1, true)
+				ids = append(ids, id)
 			}
+		}
+		if len(ids) > 0 {
+			s.refused(StationEUI(index), ids, "GIVEN_UP", true)
 		}
 	}
 }

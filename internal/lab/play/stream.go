@@ -148,16 +148,16 @@ func (t *timetable) first(offset uint64) (sighting, bool) {
 }
 
 // inTurn cuts a batch that ends at next into runs of records that were first
-// seen together. Records not seen before are seen now.
-func inTurn[R interface{ GetOffset() uint64 }](times *timetable, records []R, next uint64, each func(at time.Time, records []R, next uint64)) {
+// seen together. Records not seen before it came are seen then.
+func inTurn[R record](times *timetable, came time.Time, records []R, next uint64, each func(at time.Time, records []R, next uint64)) {
 	for len(records) > 0 {
 		seen, ok := times.first(records[0].GetOffset())
-		if !ok {
+		if !ok || seen.at.After(came) {
 			break
 		}
 		n := sort.Search(len(records), func(i int) bool { return records[i].GetOffset() >= seen.end })
 		each(seen.at, records[:n], records[n-1].GetOffset()+1)
 		records = records[n:]
 	}
-	each(time.Now(), records, next)
+	each(came, records, next)
 }

@@ -27,7 +27,7 @@ func TestARecordPutOffCountsFromItsFirstSighting(t *testing.T) {
 
 		var got []uint64
 		began, cursor := time.Now(), uint64(0)
-		inTurn(&times, records, 60, func(at time.Time, run []*api.Verdict, next uint64) {
+		inTurn(&times, began, records, 60, func(at time.Time, run []*api.Verdict, next uint64) {
 			for _, r := range run {
 				i := slices.IndexFunc(ends, func(end uint64) bool { return end > r.Offset })
 				if i >= 0 && at.Unix() != int64(i) || i < 0 && at.Before(began) || r.Offset < cursor || r.Offset >= next {

@@ -42,6 +42,7 @@ type Traffic struct {
 	speakers   []uint32       // the keys of senders, in order
 	population sim.Population // a scenario's
 	hasEarlier bool
+	surprises  bool
 	// digest tells whether a fleet registered for other traffic will do for this.
 	digest uint64
 
@@ -98,7 +99,7 @@ func FromScenario(fleet sim.Fleet, s sim.Scenario) (Traffic, error) {
 		Log: g.All(), Stations: g.Stations(), Length: s.Duration + s.MaxLag,
 		fleet: fleet, meters: s.Meters, sites: sim.Sites(s.Seed, s.Stations),
 		generator: g, share: s.Share, turns: uint64(most),
-		population: s.Population, hasEarlier: s.Population.Earlier > 0, digest: s.Population.Digest(),
+		population: s.Population, hasEarlier: s.Population.Earlier > 0, surprises: s.Surprise != "", digest: s.Population.Digest(),
 	}
 	t.narrow()
 	t.garbage = int(min(1e4*s.Rate/float64(max(s.Share.Of, 1)), 2e9))

@@ -61,6 +61,15 @@ func (g *Generator) Resume(fleetSeed, turn uint64) {
 	g.turn, g.resumed = turn, true
 }
 
+// RoundsBefore counts a meter's turns among the first so many of a fleet of some size.
+func (g *Generator) RoundsBefore(meter uint32, meters int, turns uint64) int {
+	rounds := int(turns / uint64(meters))
+	if newShuffle(uint64(meters), g.order.key).placeOf(uint64(meter)) < turns%uint64(meters) {
+		rounds++
+	}
+	return rounds
+}
+
 // FirstCounter is the lowest counter that the meter has in this log, so a player
 // can register the fleet without reading the log first. One meter in five starts
 // beside a point where a short counter wraps, and one in fifty is new.

@@ -117,3 +117,17 @@ func (s shuffle) at(i uint64) uint64 {
 		}
 	}
 }
+
+// placeOf is the reverse of at.
+func (s shuffle) placeOf(i uint64) uint64 {
+	for {
+		left, right := i>>s.half, i&(1<<s.half-1)
+		for r := shuffleRounds - 1; r >= 0; r-- {
+			left, right = right^s.round(r, left), left
+		}
+		i = left<<s.half | right
+		if i < s.n {
+			return i
+		}
+	}
+}
