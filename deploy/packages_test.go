@@ -3,15 +3,18 @@
 package deploy_test
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
+
+	"fernmoor.example/reweave/test/manual"
 )
 
 // shell runs a script far from the checkout, which is $1.
-func shell(t *testing.T, script string) string {
+func shell(t *testing.T, script string) (output, dir string) {
 	checkout, _ := filepath.Abs("..")
 	command := exec.CommandContext(t.Context(), "bash", "-euc", script, "bash", checkout, runtime.GOARCH)
 	command.Dir = t.TempDir()
@@ -19,21 +22,26 @@ func shell(t *testing.T, script string) string {
 	if err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
-	return string(out)
+	return string(out), command.Dir
 }
 
 func TestThePackagedProgramRunsTheDemo(t *testing.T) {
 	t.Parallel()
-	out := shell(t, `"$1/deploy/packages/build.sh" dist "$2" mipsel
+	out, dir := shell(t, `"$1/deploy/packages/build.sh" dist "$2" mipsel
 		(cd dist && sha256sum --check SHA256SUMS)
 		for deb in dist/*_"$2".deb; do dpkg-deb --extract "$deb" root; done
-		tar -xf dist/reweave_*_"$2".tar.gz && cmp reweave_*/reweave root/usr/bin/reweave
+		tar -xf dist/reweave_*_"$2".tar.gz && mv reweave_*/ archive && cmp archive/reweave root/usr/bin/reweave
 		ls root/lib/systemd/system/reweave-{node,station}.service root/usr/share/doc/reweave/docs/operations.md
 		dpkg-deb --field dist/*_mipsel.deb Architecture | grep -x mipsel
 		dpkg-deb --extract dist/*_mipsel.deb gateway && qemu-mipsel gateway/usr/bin/reweave-station --help
 		root/usr/bin/reweave demo`)
 	if sums := strings.Count(out, ": OK\n"); sums != 6 {
 		t.Errorf("%d of 6 files have a checksum:\n%s", sums, out)
+	}
+	for _, tree := range []string{"archive", "root/usr/share/doc/reweave"} {
+		if dead, err := manual.DeadLinks(os.DirFS(filepath.Join(dir, tree))); err != nil || len(dead) > 0 {
+			t.Errorf("%s: %v\n%s", tree, err, strings.Join(dead, "\n"))
+		}
 	}
 }
 

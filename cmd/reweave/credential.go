@@ -27,7 +27,7 @@ type credentialCmd struct {
 }
 
 type authorityFlag struct {
-	Authority string `env:"REWEAVE_AUTHORITY" type:"path" placeholder:"FILE" help:"The cluster's authority. The default is authority.pem beside the credential."`
+	Authority string `env:"REWEAVE_AUTHORITY" type:"path" default:"" placeholder:"FILE" help:"The cluster's authority. The default is authority.pem beside the credential."`
 }
 
 func (a *authorityFlag) authorityPath(c *connection) string {

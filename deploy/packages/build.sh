@@ -15,13 +15,26 @@ trap 'rm -r "$work"' EXIT
 go build -modfile deploy/packages/tools.mod -o "$work" github.com/goreleaser/nfpm/v2/cmd/nfpm
 version=$(sed -n 's/^const Number = "\(.*\)"$/\1/p' internal/release/release.go)
 
+# unlink_sources turns the manual's links to what is not shipped with it into the paths that those have in the source.
+unlink_sources() (
+	cd "$1"
+	find . -name '*.md' -exec perl -pi -e '
+		s{\[([^][]*)\]\(([^):#\s]+)(#[^)]*)?\)}{
+			my ($link, $text, $file, $folder) = ($&, $1, $2, $ARGV);
+			$folder =~ s|[^/]*$||;
+			-e "$folder$file" ? $link : "$text (`" . $file =~ s|^(\.\./)+||r . "` in the source)"
+		}ge' {} +
+)
+
 # package builds one program for the architecture in $arch and $target.
 package() {
 	local name=$1_${version}_linux_$arch
 	mkdir "$work/$name"
 	env "${target[@]}" CGO_ENABLED=0 GOOS=linux go build -trimpath -ldflags=-s -o "$work/$name/$1" "./cmd/$1"
 	if [ "$1" = reweave ]; then
-		cp -r README.md CHANGELOG.md docs deploy/systemd deploy/prometheus deploy/example "$work/$name"
+		cp -r README.md CHANGELOG.md docs "$work/$name"
+		unlink_sources "$work/$name"
+		cp -r deploy/systemd deploy/prometheus deploy/example "$work/$name"
 		rm "$work/$name/systemd/reweave-station.service"
 	else
 		mkdir "$work/$name/systemd"

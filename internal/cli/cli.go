@@ -39,9 +39,9 @@ func outliveTheLogsReader() {
 	}
 }
 
-// Access holds the flags of every command that talks to a cluster.
+// Access holds the flags of every command that talks to a cluster. Without its default, an empty path would be taken for the working directory.
 type Access struct {
-	Credential string   `env:"REWEAVE_CREDENTIAL" type:"path" placeholder:"FILE" help:"Credential file, from 'cluster init' or 'credential issue'."`
+	Credential string   `env:"REWEAVE_CREDENTIAL" type:"path" default:"" placeholder:"FILE" help:"Credential file, from 'cluster init' or 'credential issue'."`
 	Server     []string `placeholder:"HOST:PORT" help:"Nodes to ask, in place of those that the credential lists."`
 }
 

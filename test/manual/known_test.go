@@ -1,10 +1,9 @@
 package manual
 
 import (
-	"maps"
+	"fmt"
 	"path"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 )
@@ -44,16 +43,22 @@ func TestEachKnownIssueHasAnExpectedFailureAndEachOfThoseIsListed(t *testing.T) 
 	}
 }
 
-func TestTheFrontPageIsShortAndNamesEachKnownIssue(t *testing.T) {
+func TestTheFrontPageIsShortAndCountsTheKnownIssues(t *testing.T) {
 	pages := read(t, ".md")
 	front := pages["README.md"]
-	before, rest, _ := strings.Cut(front, "\n## Known issues\n")
-	_, after, _ := strings.Cut(rest, "\n## ")
-	if words := len(strings.Fields(before + after)); words > 1000 {
-		t.Errorf("the README has %d words beside its known issues", words)
+	if words := len(strings.Fields(front)); words > 1000 {
+		t.Errorf("the README has %d words", words)
 	}
-	want := names(listed, read(t, "docs/known-issues.md"))
-	if got := names(regexp.MustCompile("(?m)^- .*\\(`([^`]+)`\\)\\.$"), map[string]string{"": front}); !maps.Equal(got, want) {
-		t.Errorf("the README names %v, and should name %v", slices.Sorted(maps.Keys(got)), slices.Sorted(maps.Keys(want)))
+	bugs, limits, _ := strings.Cut(pages["docs/known-issues.md"], "\n## Limits\n")
+	want := []string{fmt.Sprintf(" %d limits ", len(listed.FindAllString(limits, -1)))}
+	for _, section := range strings.Split(bugs, "\n### ")[1:] {
+		if harm, rows, _ := strings.Cut(section, "\n"); listed.MatchString(rows) {
+			want = append(want, fmt.Sprintf("\n| %s | %d |\n", harm, len(listed.FindAllString(rows, -1))))
+		}
+	}
+	for _, count := range want {
+		if !strings.Contains(front, count) {
+			t.Errorf("the README should say %q", count)
+		}
 	}
 }
