@@ -18,8 +18,6 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/core/levels"
-	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/ops/backup"
 	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/pki"
@@ -67,8 +65,6 @@ func (c *backupsSetupCmd) Run(ctx context.Context) error {
 		top, err := provision.LatestTopology(ctx, admin)
 		if err != nil {
 			return err
-		} else if !topology.Has(top, levels.ScheduledBackups) {
-			return errors.New("backups can be scheduled only once the upgrade is final: see 'reweave cluster finalize'")
 		}
 		every := cmp.Or(c.Every, time.Duration(top.Backups.GetEveryS())*time.Second, backup.UsualInterval).Truncate(time.Second)
 		recipient, kept := strings.TrimSpace(c.Recipient), ""

@@ -22,7 +22,7 @@ func (c *finalizeCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if level := topology.LevelOf(cluster.Topology); level >= levels.Newest {
+		if level := cluster.Topology.GetLevel(); level >= levels.Newest {
 			fmt.Printf("The cluster has already taken up the formats of level %d.\n", level)
 			return nil
 		}
@@ -32,7 +32,7 @@ func (c *finalizeCmd) Run(ctx context.Context) error {
 		}
 		if !c.Yes {
 			fmt.Println("Every node is upgraded. Making that final ends these:")
-			for _, waiting := range levels.Level(topology.LevelOf(cluster.Topology)).Lacks() {
+			for _, waiting := range levels.Level(cluster.Topology.GetLevel()).Lacks() {
 				fmt.Println("  " + waiting)
 			}
 			return errors.New("nothing was done. No node can go back to the earlier release afterwards, and this cannot be undone. To go ahead, add --yes")

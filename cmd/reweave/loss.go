@@ -9,7 +9,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/ops/health"
 	"fernmoor.example/reweave/internal/ops/provision"
@@ -62,7 +61,7 @@ func (c *acceptLossCmd) list(ctx context.Context, admin *client.Client) (loss pr
 	if err != nil {
 		return loss, err
 	}
-	givesUp := len(loss.Nodes) > 0 && len(waiting) > 0 && topology.Has(status.Topology, levels.NamedHistories)
+	givesUp := len(loss.Nodes) > 0 && len(waiting) > 0
 	for _, group := range c.Groups {
 		if waiting[group] == "" {
 			return loss, fmt.Errorf("group %d is not waiting", group)

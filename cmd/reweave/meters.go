@@ -17,8 +17,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/levels"
-	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/ops/lookup"
 	"fernmoor.example/reweave/internal/ops/meterlist"
 	"fernmoor.example/reweave/internal/ops/report"
@@ -117,20 +115,8 @@ type handoverFlag struct {
 	Reopen   bool `help:"With --handover: an earlier handover's counters were too high, so open those in between."`
 }
 
-// checkReopen refuses what a node of the last release would ignore in silence.
-func (f handoverFlag) checkReopen(ctx context.Context, admin *client.Client) error {
-	if !f.Reopen {
-		return nil
-	}
-	return cmp.Or(refuse(!f.Handover, "--reopen needs --handover"), needsRule(ctx, admin, levels.Corrections, "--reopen"))
-}
-
-func needsRule(ctx context.Context, admin *client.Client, rule levels.Rule, flag string) error {
-	top, err := admin.Topology(ctx)
-	if err != nil {
-		return err
-	}
-	return refuse(!topology.Has(top, rule), flag+" needs the upgrade to be final: run 'reweave cluster finalize' first")
+func (f handoverFlag) checkReopen() error {
+	return refuse(f.Reopen && !f.Handover, "--reopen needs --handover")
 }
 
 type metersPutCmd struct {
@@ -174,13 +160,8 @@ func (c *metersPutCmd) put(ctx context.Context, mustExist bool) error {
 	m := sessions[0]
 	m.NextFcnt, m.CounterUnknown, m.Pending, m.Handover, m.Reopen = c.NextFcnt, false, c.Pending, c.Handover, c.Reopen
 	return c.with(func(admin *client.Client) error {
-		if err := cmp.Or(c.checkReopen(ctx, admin), c.checkOldKey(ctx, admin)); err != nil {
+		if err := cmp.Or(c.checkReopen(), c.checkOldKey()); err != nil {
 			return err
-		}
-		if m.ExternalId != nil {
-			if err := checkStoresIDs(ctx, admin); err != nil {
-				return err
-			}
 		}
 		if mustExist {
 			info, err := admin.GetMeter(ctx, m.DevEui)

@@ -19,7 +19,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/ops/explain"
 	"fernmoor.example/reweave/internal/ops/meterlist"
@@ -49,7 +48,7 @@ func (c *metersImportCmd) Run(ctx context.Context) error {
 		if _, err := admin.Topology(ctx); err != nil {
 			return err
 		}
-		if err := cmp.Or(c.checkReopen(ctx, admin), c.checkOldKey(ctx, admin)); err != nil {
+		if err := cmp.Or(c.checkReopen(), c.checkOldKey()); err != nil {
 			return err
 		}
 		return c.run(ctx, admin)
@@ -84,12 +83,6 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) (err er
 	top, err := admin.Topology(ctx)
 	if err == nil {
 		_, err = topology.AddLengths(top, list.Lengths)
-	}
-	if err == nil && list.HasIDs {
-		err = checkStoresIDs(ctx, admin)
-	}
-	if err == nil && list.HasBareHeader { // a node of the last release would ignore it in silence
-		err = refuse(!topology.Has(top, levels.Corrections), "fport, confirmed and adr need a profile too, until you run 'reweave cluster finalize'")
 	}
 	if err != nil {
 		return fmt.Errorf("nothing was imported: %w", err)

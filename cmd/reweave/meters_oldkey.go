@@ -1,15 +1,11 @@
 package main
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"os"
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/core/levels"
 )
 
 // oldKeyFlags say which frames have the AppSKey that a session had before its present one.
@@ -32,15 +28,8 @@ func (f *oldKeyFlags) since() *api.KeyChange {
 	return nil
 }
 
-// checkOldKey also refuses what a node of the last release would ignore in silence. That takes every old key for a mistake.
-func (f *oldKeyFlags) checkOldKey(ctx context.Context, admin *client.Client) error {
-	switch {
-	case time.Time(f.OldKeyUntil).After(time.Now()):
-		return errors.New("--old-key-until is in the future: confirm the change once the meter has its new key")
-	case f.since() == nil || f.OldKeyWrong:
-		return nil
-	}
-	return needsRule(ctx, admin, levels.FormerAppSKeys, "keeping an old AppSKey")
+func (f *oldKeyFlags) checkOldKey() error {
+	return refuse(time.Time(f.OldKeyUntil).After(time.Now()), "--old-key-until is in the future: confirm the change once the meter has its new key")
 }
 
 func askAboutOldKeys(euis []uint64) {

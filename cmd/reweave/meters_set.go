@@ -14,8 +14,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/levels"
-	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/ops/lookup"
 	"fernmoor.example/reweave/internal/ops/meterlist"
 	"fernmoor.example/reweave/internal/ops/report"
@@ -142,10 +140,4 @@ func euisOf(numbers []uint64) []frame.EUI64 {
 	}
 	slices.Sort(euis)
 	return euis
-}
-
-// checkStoresIDs is needed because a node of the last release would take the meters, and drop their ids in silence.
-func checkStoresIDs(ctx context.Context, admin *client.Client) error {
-	top, err := admin.Topology(ctx)
-	return cmp.Or(err, refuse(!topology.Has(top, levels.ExternalIDs), "external ids need the upgrade to be final: run 'reweave cluster finalize' first"))
 }

@@ -99,7 +99,7 @@ func (f *syncFlags) run(ctx context.Context, config metersync.Config) error {
 		return err
 	}
 	defer admin.Close()
-	if err := f.checkOldKey(ctx, admin); err != nil {
+	if err := f.checkOldKey(); err != nil {
 		return err
 	}
 	config.Registry = admin

@@ -37,9 +37,6 @@ const (
 // Roles lists them all, in the order in which releases brought them.
 var Roles = []Role{Node, Station, Consumer, Admin, Viewer, Backup, Agent}
 
-// IsLater reports whether the role came with format level 5.
-func (r Role) IsLater() bool { return slices.Index(Roles, r) > slices.Index(Roles, Admin) }
-
 // OffersReports is true of the roles of both kinds of agent, which are connected whenever they run.
 func (r Role) OffersReports() bool { return r == Station || r == Agent }
 

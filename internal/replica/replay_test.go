@@ -70,7 +70,7 @@ func TestANewKeyPutsOffNoCheckpointThatTheLogNeeds(t *testing.T) {
 		}
 		return 0
 	}
-	process, keys := world.NewProcess(), seal.NewKeyring([]seal.Key{{1}}, func() bool { return true }, world.Uint64)
+	process, keys := world.NewProcess(), seal.NewKeyring([]seal.Key{{1}}, world.Uint64)
 	m := &laborious{process: process}
 	var host *replica.Host
 	process.Go(func() {

@@ -22,7 +22,7 @@ func (m *untidy) Unpruned() bool { return !m.pruned.Load() }
 
 func TestKeysAreNotCalledEncryptedWhileAnOldSideFileStays(t *testing.T) {
 	world, m := virtual.NewWorld(1), new(untidy)
-	process, keys := world.NewProcess(), seal.NewKeyring([]seal.Key{{1}}, func() bool { return true }, world.Uint64)
+	process, keys := world.NewProcess(), seal.NewKeyring([]seal.Key{{1}}, world.Uint64)
 	var log strings.Builder
 	process.Go(func() {
 		cfg := replica.Config{ID: 1, Dir: "/data", FS: fake.New(1).Mount(process), Process: process, Transport: link{}, Keys: keys, Logger: slog.New(slog.NewTextHandler(&log, nil))}

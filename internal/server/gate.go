@@ -17,7 +17,6 @@ import (
 	"google.golang.org/grpc/tap"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/server/intake"
@@ -72,9 +71,6 @@ func (g *gate) check(id pki.Identity, cert *x509.Certificate, method string) err
 		return status.Errorf(codes.PermissionDenied, "a %s credential may not use %s", id.Role, strings.TrimPrefix(method, "/"))
 	}
 	top := g.topology()
-	if id.Role == pki.Agent && !topology.Has(top, levels.SharedAgents) { // an earlier leader would give each of its gateways a station's share
-		return status.Error(codes.FailedPrecondition, "a shared agent can report only once the cluster's upgrade is final")
-	}
 	return cmp.Or(admissible(top, cert), undoubted(top, cert, serviceOf(method)))
 }
 

@@ -8,7 +8,6 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/lab/await"
-	"fernmoor.example/reweave/internal/lab/long"
 )
 
 func TestAnImportGoesOnPastAFullAddress(t *testing.T) {
@@ -60,14 +59,4 @@ func TestAShardIsNotSplitTooSmallForItsCrowd(t *testing.T) {
 	s.refused(split, "86 meters share the address 26011a01")
 	s.run(fmt.Sprintf("meters remove %016x", newMeter(0, 0).eui))
 	s.run(split)
-}
-
-func TestAnUpgradeIsNotFinalWhileACrowdIsTooLargeForItsShard(t *testing.T) {
-	long.Skip(t)
-	s := newSite(t)
-	s.beginAgainAtLevel4()
-	s.crowdASmallShard(641)
-	s.refused("cluster finalize --yes", "641 meters share the address 26011a01")
-	s.run(fmt.Sprintf("meters remove %016x", newMeter(0, 0).eui))
-	s.run("cluster finalize --yes")
 }

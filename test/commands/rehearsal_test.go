@@ -13,23 +13,15 @@ import (
 	"filippo.io/age"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/await"
-	"fernmoor.example/reweave/internal/lab/localcluster"
-	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/ops/backup"
 	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/pki"
-	"fernmoor.example/reweave/internal/server/hosted"
-	"fernmoor.example/reweave/internal/server/layout"
-	"fernmoor.example/reweave/internal/store/marks"
-	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 func TestTheNodesOfTwoRestoresRefuseEachOther(t *testing.T) {
@@ -121,48 +113,4 @@ func (s *site) checkRehearsalIsRefused() {
 		cluster, err := s.admin.GetStatus(s.ctx, &api.StatusRequest{})
 		return err == nil && topology.Answers(cluster, 101) && topology.Answers(cluster, 103)
 	})
-}
-
-// restoredAt stops a node, and gives it an empty cluster of level 4 whose version is a time.
-func (s *site) restoredAt(top *api.Topology, n *localcluster.Node, unix uint64) {
-	n.Kill()
-	first := proto.CloneOf(top)
-	first.Version, first.Level = unix, levels.Fourth
-	s.check(errors.Join(os.RemoveAll(n.Data), hosted.Bootstrap(loop.System, vfs.System, n.Data, n.ID, first, must(s.Authority.StorageKey(n.ID)))))
-}
-
-// beginAgainAtLevel4 returns the topology that the cluster had.
-func (s *site) beginAgainAtLevel4() *api.Topology {
-	top := must(s.admin.Topology(s.ctx))
-	for _, n := range s.Nodes() {
-		s.restoredAt(top, n, 1_800_003_600)
-		s.check(os.Remove(marks.Path(marks.Dir, s.Admin.ClusterID(), n.ID)))
-	}
-	for _, n := range s.Nodes() {
-		s.check(n.Start())
-	}
-	s.check(s.WaitReady(s.ctx))
-	return top
-}
-
-// At level 3, a restore gave its cluster the time for its version, and no name.
-func TestAFinalUpgradeNamesARestoreThatHadNoName(t *testing.T) {
-	s := newSite(t)
-	top := s.beginAgainAtLevel4()
-	s.run("cluster finalize --yes")
-
-	s.restoredAt(top, s.Node(3), 1_800_000_000)
-	s.check(s.Node(3).Start())
-	await.Until(s, "each side to refuse the other", func() bool {
-		cluster := must(s.admin.GetStatus(s.ctx, &api.StatusRequest{}))
-		if topology.Answers(cluster, 1) && topology.Answers(cluster, 3) {
-			t.Fatal("a rehearsal's node has joined the real restore")
-		}
-		return strings.Contains(s.Node(1).LogTail(), "node:3 is refused") && strings.Contains(s.Node(3).LogTail(), "node:1 is refused")
-	})
-	s.check(s.Node(3).Stop(s.ctx))
-	stored := must(layout.Stored(layout.Config{FS: vfs.System, Dir: s.Node(3).Data, Node: 3, Cluster: s.Admin.ClusterID()}))
-	if stored.History() != 0 {
-		t.Error("the rehearsal's node has taken the real restore's name")
-	}
 }

@@ -152,42 +152,6 @@ func TestForgingThroughManyGatewaysLeavesAStationItsShare(t *testing.T) {
 	await.Until(s, "the station's trials", func() bool { return failed() > byAgent+byAgent/8 })
 }
 
-func TestASharedAgentIsRefusedUntilTheUpgradeIsFinalAndLosesNothing(t *testing.T) {
-	s := newSite(t)
-	s.beginAgainAtLevel4()
-	const gateway = 0x00800000a0000001
-	s.check(os.WriteFile(filepath.Join(s.work, "gateways.csv"), []byte("00800000a0000001,127.0.0.1\n"), 0o600))
-	s.run("credential issue agent all --gateways gateways.csv")
-	address := must(localcluster.FreeAddress())
-	agent := s.command("shared-agent --spool spool --network-server none --credential agent-all.pem --gateways gateways.csv --listen " + address)
-	s.check(agent.Start())
-	s.Cleanup(func() {
-		_ = agent.Process.Kill()
-		_ = agent.Wait()
-	})
-	forwarder := semtechtest.NewGateway(t, gateway, address)
-	forwarder.Pull()
-	forwarder.Push(semtechtest.Heard(make([]byte, 55), 0, 1, 868.1))
-
-	credential := must(client.LoadCredential(filepath.Join(s.work, "agent-all.pem")))
-	for _, transport := range []client.Transport{client.Framed, client.GRPC} {
-		var once sync.Once
-		answer := make(chan error, 1)
-		station := must(client.NewStation(credential, client.StationOptions{Gateway: gateway, Transport: transport, OnConnection: func(_ string, err error) {
-			once.Do(func() { answer <- err })
-		}}))
-		if err := <-answer; err == nil || !strings.Contains(err.Error(), "only once the cluster's upgrade is final") {
-			t.Errorf("transport %d: at level 4 it gets %v", transport, err)
-		}
-		station.Close()
-	}
-	if got := s.reportsByStation(); len(got) > 0 {
-		t.Errorf("at level 4 the nodes have %x", got)
-	}
-	s.run("cluster finalize --yes")
-	await.Until(s, "the report that waited", func() bool { return s.reportsByStation()[gateway] > 0 })
-}
-
 func TestAStationWhosePacketForwarderIsSilentIsNotConnected(t *testing.T) {
 	s := newSite(t)
 	const eui = 0x00800000a0000001

@@ -39,7 +39,7 @@ const (
 )
 
 // versions are the directories of golden files.
-var versions = []string{"testdata/v1", "testdata/v2", "testdata/v3", "testdata/v4", "testdata/v5", "testdata/v6", "testdata/v7"}
+var versions = []string{"testdata/v1", "testdata/v2", "testdata/v3", "testdata/v4", "testdata/v5", "testdata/v6", "testdata/v7", "testdata/v8"}
 
 func inEachVersion(t *testing.T, test func(t *testing.T, golden string)) {
 	t.Parallel()

@@ -25,7 +25,6 @@ import (
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/long"
-	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
@@ -39,15 +38,7 @@ func openStored(t *testing.T, golden string) *site {
 func openUnpacked(t *testing.T, dir string) *site {
 	moveToFreePorts(t, dir)
 	s := start(t, localcluster.Config{Dir: dir})
-	s.awaitLevel4()
 	return s
-}
-
-func (s *site) awaitLevel4() {
-	await.Until(s, "the cluster leaves the old levels", func() bool {
-		top, err := s.admin.Topology(s.ctx)
-		return err == nil && topology.TakesReports(top.Level)
-	})
 }
 
 func unpackStored(t *testing.T, golden string) (dir string) {
@@ -150,7 +141,7 @@ func theStoredClusterOpensWhole(t *testing.T, golden string, s *site) {
 			}
 		}
 		if top, is := want.(*api.Topology); is {
-			if top = topology.Raise(top, levels.Lowest); s.final {
+			if s.final {
 				top = topology.Raise(top, levels.Newest)
 			}
 			want = top
@@ -267,20 +258,4 @@ func (s *site) wantNewReadings(before []*api.ShardTotals, want map[string]bool) 
 	if len(want) > 0 {
 		s.Errorf("not delivered: %v", want)
 	}
-}
-
-func TestAShardThatIsDamagedOnEveryNodeDoesNotHoldTheLevelBack(t *testing.T) {
-	t.Parallel()
-	dir := unpackStored(t, "testdata/v4")
-	paths := must(filepath.Glob(filepath.Join(dir, "node*/data/replicas/checkpoints/0")))
-	if len(paths) != 3 {
-		t.Fatalf("the checkpoints are %v", paths)
-	}
-	for _, path := range paths {
-		must(0, os.Truncate(path, 4096))
-	}
-	moveToFreePorts(t, dir)
-	s := siteOf(t, &localcluster.Cluster{Admin: must(client.LoadCredential(provision.Dir(dir).Admin()))})
-	s.startNodes(provision.Dir(dir), 1, s.Admin.Servers())
-	s.awaitLevel4()
 }

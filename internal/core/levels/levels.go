@@ -9,6 +9,7 @@
 package levels
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -16,23 +17,20 @@ import (
 // Level chooses the rules by which entries are applied, and the formats that are written.
 type Level uint32
 
+// Rule is a change of what is stored, or of how entries are applied. Its value is the level that brought it.
+type Rule Level
+
 // The levels.
 const (
-	First = iota + 1
-	Second
-	Third
-	Fourth
-	Fifth
-	Sixth
+	Sixth = iota + 6
 	Seventh
 
 	// Newest is that of a new cluster, and of one whose upgrade to this release is final.
 	Newest = Seventh
 	// Previous is the newest that the release before this one knows. Only that release can run beside this one.
 	Previous = Newest - 1
-	// Lowest is the first at which this release takes reports. A cluster below it rises to it by itself.
-	// The last release does the same, so that closes no way back.
-	Lowest = Fourth
+	// Oldest is the first that this release reads. Its rules have no names, since they are always in force.
+	Oldest = Sixth
 )
 
 // Formats has the versions of what is written at one level.
@@ -44,20 +42,15 @@ type Formats struct {
 	Mesh string
 }
 
-// table never changes but by a new row, whose migration is in package shard.
+// table gains a row with each level, whose migration is in package shard. No row ever changes.
 var table = [Newest + 1]Formats{
-	First:   {Entry: 1, Snapshot: 1, Checkpoint: 2},
-	Second:  {Entry: 3, Snapshot: 5, Checkpoint: 6},
-	Third:   {Entry: 4, Snapshot: 7, Checkpoint: 8, Mesh: "reweave-peer/3"},
-	Fourth:  {Entry: 5, Snapshot: 9, Checkpoint: 10, Mesh: "reweave-peer/4"},
-	Fifth:   {Entry: 6, Snapshot: 11, Checkpoint: 12, Mesh: "reweave-peer/5"},
 	Sixth:   {Entry: 7, Snapshot: 13, Checkpoint: 14, Mesh: "reweave-peer/6"},
 	Seventh: {Entry: 8, Snapshot: 15, Checkpoint: 16, Mesh: "reweave-peer/7"},
 }
 
 // Formats panics for a level that has no row, since any version that it chose would be misread.
 func (l Level) Formats() Formats {
-	if l < First || l > Newest {
+	if l < Oldest || l > Newest {
 		panic(fmt.Sprintf("this release has no formats for level %d", l))
 	}
 	return table[l]
@@ -65,7 +58,7 @@ func (l Level) Formats() Formats {
 
 // Find returns the newest level whose formats match.
 func Find(matches func(Formats) bool) (l Level, found bool) {
-	for l = Newest; l >= First; l-- {
+	for l = Newest; l >= Oldest; l-- {
 		if matches(table[l]) {
 			return l, true
 		}
@@ -78,3 +71,14 @@ func (l Level) Has(r Rule) bool { return l >= Level(r) }
 
 // Lacks tells operators what is wrong in a cluster at this level, until its upgrade is final.
 func (l Level) Lacks() []string { return slices.Concat(lackedBelow[min(l, Newest)+1:]...) }
+
+// ErrTooOld ends the refusal of anything from below the oldest level, and names the step.
+var ErrTooOld = errors.New("only release 0.7 can open that. It is left as it is: migrate it as docs/upgrade.md says under 'Older data'")
+
+// Unreadable refuses data of a version that no level has. It is an errors.ErrUnsupported, so that nobody takes it for damage.
+func Unreadable(what string, version byte, versionIn func(Formats) byte) error {
+	if version < versionIn(table[Oldest]) {
+		return fmt.Errorf("%w: %s has format version %d, from below level %d, and %w", errors.ErrUnsupported, what, version, Oldest, ErrTooOld)
+	}
+	return fmt.Errorf("%w: %s has format version %d, which this release does not read", errors.ErrUnsupported, what, version)
+}

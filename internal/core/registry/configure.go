@@ -5,13 +5,13 @@ import (
 	"context"
 	"slices"
 
-	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
 )
 
 // ConfigureMeters changes settings as a put of each meter's current session would, and needs no keys.
@@ -19,10 +19,7 @@ func (g Registry) ConfigureMeters(ctx context.Context, r *api.PutMetersRequest) 
 	if err := cmp.Or(checkCount(len(r.Meters)), checkEach(r.Meters, checkSettings)); err != nil {
 		return nil, err
 	}
-	if err := g.requireLevel(ctx, uint32(levels.KeylessSettings), "settings can be changed without the keys only once the upgrade is final: see 'reweave cluster finalize'"); err != nil {
-		return nil, err
-	}
-	ids, err := g.takeExternalIDs(ctx, r.Meters)
+	ids, err := takeExternalIDs(r.Meters)
 	if err != nil {
 		return nil, err
 	}

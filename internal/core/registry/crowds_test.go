@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/verify"
 )
 
 func TestAnAddressIsNotCrowdedOverManyCalls(t *testing.T) {
@@ -18,18 +18,12 @@ func TestAnAddressIsNotCrowdedOverManyCalls(t *testing.T) {
 	there := func(eui uint64, join int) *api.Meter {
 		return with(joined(eui, 0), &api.Meter{DevAddr: 7, NwkSKey: fmt.Appendf(nil, "%8d%8d", eui, join)})
 	}
-	full := func(level levels.Level) Registry {
-		_, g := newClusterAt(level, 3)
-		var crowd []*api.Meter
-		for eui := range uint64(mostAtOneAddress) {
-			crowd = append(crowd, there(1+eui, 0))
-		}
-		mustPut(t, g, append(crowd, joined(late, 1))...)
-		return g
+	_, g := newCluster(3)
+	var crowd []*api.Meter
+	for eui := range uint64(verify.MostAtOneAddress(3)) {
+		crowd = append(crowd, there(1+eui, 0))
 	}
-	mustPut(t, full(levels.Third), there(late, 0)) // as its logs replay
-
-	g := full(levels.Fourth)
+	mustPut(t, g, append(crowd, joined(late, 1))...)
 	if _, err := put(t, g, there(late, 0), joined(elsewhere, 1)); status.Code(err) != codes.ResourceExhausted {
 		t.Fatalf("one too many gave %v", err)
 	}

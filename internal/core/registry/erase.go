@@ -10,8 +10,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
-	"fernmoor.example/reweave/internal/core/shard/sessions"
 )
 
 // Erasing has what only the caller of EraseMeters knows. Its functions may be nil.
@@ -31,9 +29,6 @@ const GoesOnEvery = shortestGeneration / 4
 // EraseMeters removes some meters, and then has every shard withhold their records. Any shard may
 // have some: those of sessions that are no longer listed, and copies whose addresses were damaged.
 func (g Registry) EraseMeters(ctx context.Context, r *api.RemoveMetersRequest) (*api.RemoveMetersResponse, error) {
-	if err := g.requireLevel(ctx, levels.Third, "a meter can be erased only once the upgrade is final: see 'reweave cluster finalize'"); err != nil {
-		return nil, err
-	}
 	if err := checkCount(len(r.DevEuis)); err != nil {
 		return nil, err
 	}
@@ -53,11 +48,7 @@ func (g Registry) EraseMeters(ctx context.Context, r *api.RemoveMetersRequest) (
 }
 
 // reserve lists the erasures before any meter is removed, so that a call for which the shards have no room removes none, and no twin gets their kept frames.
-// Below the fourth level that would take their room twice.
 func (g Registry) reserve(ctx context.Context, euis []uint64, atMs int64) ([]*control.Result, error) {
-	if reached, err := g.has(ctx, levels.WholeErasures); err != nil || !reached {
-		return nil, err
-	}
 	// A listing cannot be undone, and only some shards know that a call is out of date.
 	epoch, err := checkErasure(ctx, g.Shards, &control.Erase{DevEuis: euis, SparesLater: g.Erasing.SparesLater})
 	if err != nil {
@@ -66,21 +57,20 @@ func (g Registry) reserve(ctx context.Context, euis []uint64, atMs int64) ([]*co
 	return g.eraseInEach(ctx, euis, nil, epoch, atMs)
 }
 
-// allSessions is listings, with the ended sessions that were unlisted at the third level. That left a meter
-// its last few, so only for one with as many do the shards search their rows.
+// mostOnceListed is how many of a meter's ended sessions release 0.4 left listed. A shard may still have the others' rows.
+const mostOnceListed = 4
+
+// allSessions is listings, with those that are not listed. Only for a meter with so many do the shards search their rows.
 func (g Registry) allSessions(ctx context.Context, euis []uint64) ([]*control.SessionRef, error) {
 	listed, err := g.listings(ctx, euis)
 	known, counts, search := map[name]bool{}, map[uint64]int{}, &control.Erase{OnlyCheck: true}
 	for _, ref := range listed {
 		known[nameOf(ref)] = true
-		if counts[ref.DevEui]++; counts[ref.DevEui] == sessions.LegacyMostStruck {
+		if counts[ref.DevEui]++; counts[ref.DevEui] == mostOnceListed {
 			search.FindEnded = append(search.FindEnded, ref.DevEui)
 		}
 	}
 	if err != nil || search.FindEnded == nil {
-		return listed, err
-	}
-	if reached, err := g.has(ctx, levels.WholeErasures); err != nil || !reached {
 		return listed, err
 	}
 	found, err := g.Shards.InEach(ctx, func(int) *control.Command { return erasing(search) })
@@ -127,10 +117,6 @@ func erasing(e *control.Erase) *control.Command {
 
 // eraseInEach takes the sealed shards last, since only their descendants know whether keys have passed on.
 func (g Registry) eraseInEach(ctx context.Context, euis []uint64, listed []*control.SessionRef, epoch uint32, atMs int64) ([]*control.Result, error) {
-	dated, err := g.has(ctx, levels.DatedErasures)
-	if err != nil {
-		return nil, err
-	}
 	erasures, sealed := map[int]*control.Erase{}, g.Shards.Map.Sealed
 	for _, number := range g.Shards.Map.All() {
 		erasures[number] = &control.Erase{DevEuis: euis, AtUnixMs: atMs, Epoch: epoch, SparesLater: g.Erasing.SparesLater}
@@ -159,9 +145,7 @@ func (g Registry) eraseInEach(ctx context.Context, euis []uint64, listed []*cont
 		ancestors(ref.DevAddr, func(e *control.Erase) { e.Sessions = append(e.Sessions, ref) })
 	}
 	for _, key := range keys {
-		if dated { // a node of release 0.6 would apply the entry without them
-			ancestors(key.DevAddr, func(e *control.Erase) { e.Keys = append(e.Keys, key) })
-		}
+		ancestors(key.DevAddr, func(e *control.Erase) { e.Keys = append(e.Keys, key) })
 	}
 	later, err := run(true)
 	for number, result := range later {

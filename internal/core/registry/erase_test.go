@@ -12,7 +12,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
@@ -232,23 +231,6 @@ func TestAnErasureHasAnEpochOnlyIfEveryShardThatAnswersHas(t *testing.T) {
 	}
 	if got, err := latestEpoch([]*control.Result{{}, {}}); got != 0 || err != nil {
 		t.Errorf("at the fourth level it is %d: %v", got, err)
-	}
-}
-
-func TestAnErasureWhileShardsRiseToTheFifthLevelCoversTheCopiesInTheSearch(t *testing.T) {
-	c, g := newClusterAt(levels.Fourth, 2)
-	g.Reached = func(_ context.Context, level uint32) (bool, error) { return level < levels.Fifth, nil }
-	c.leaders[0].Raise(levels.Fifth)
-	searched := c.states[0].Erased().Epochs().Now()
-	request := &api.RemoveMetersRequest{DevEuis: []uint64{1}}
-	_, err := g.EraseMeters(t.Context(), request)
-	if c.leaders[1].Raise(levels.Fifth); status.Code(err) == codes.Unavailable && c.states[0].Erased().Len() == 0 {
-		_, err = g.EraseMeters(t.Context(), request)
-	}
-	for number, state := range c.states {
-		if list := state.Erased(); err != nil || !list.HasSince(1, list.Epochs().Date(searched, 0)) {
-			t.Errorf("shard %d would deliver its frame: %v", number, err)
-		}
 	}
 }
 

@@ -166,7 +166,7 @@ func (d *deviceModel) noteErasure(eui uint64) {
 
 // repeat is that of an open cluster, as after an accepted loss.
 func (d *deviceModel) repeat(e erasureOf) {
-	d.erase(e.eui, e.unixMs, d.level.Has(levels.DatedErasures))
+	d.erase(e.eui, e.unixMs, true)
 	d.noteErasure(e.eui)
 	d.doubtGuesses()
 }
@@ -321,18 +321,6 @@ func TestTheModelOfErasureHoldsInTheStoriesThatBrokeIt(t *testing.T) {
 			d.eraseNow(1)
 			d.eraseNow(1)
 		},
-		"handover-before-upgrade-takes-reports": func(d *deviceModel) {
-			level := d.level
-			*d = deviceModel{site: newSite(d.t, levels.Fourth), tenures: d.tenures}
-			d.register()
-			d.arrive(d.hear(true, false))
-			d.correctEUI()
-			d.level = level
-			d.restart()
-			d.arrive(d.hear(true, false))
-			d.wait(time.Minute)
-			d.eraseNow(1)
-		},
 		"restore-gives-erased-to-heir": func(d *deviceModel) {
 			d.takeBackup()
 			d.join()
@@ -407,7 +395,7 @@ func TestAHandoverThatARestoreHasUndoneStillSparesTheHeirsBacklog(t *testing.T) 
 }
 
 func TestARestoreErasesKeysUpToTheLastOfTheirHoldersInOneCall(t *testing.T) {
-	for _, level := range []levels.Level{levels.Fifth, levels.Newest} {
+	for _, level := range []levels.Level{levels.Oldest, levels.Newest} {
 		d := &deviceModel{site: newSite(t, level), tenures: []*tenure{{Meter: with(lean(1, 1, 1), &api.Meter{DevEui: 1})}}}
 		d.register()
 		d.takeBackup()

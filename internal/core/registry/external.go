@@ -11,7 +11,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/cold"
 )
 
@@ -22,7 +21,7 @@ type externalIDs map[uint64]string
 const mostWithOneID = 16
 
 // takeExternalIDs takes them out of a call's meters, since no session has one.
-func (g Registry) takeExternalIDs(ctx context.Context, meters []*api.Meter) (externalIDs, error) {
+func takeExternalIDs(meters []*api.Meter) (externalIDs, error) {
 	ids, bearers := externalIDs{}, map[string]int{}
 	for _, m := range meters {
 		if m.ExternalId == nil {
@@ -43,7 +42,7 @@ func (g Registry) takeExternalIDs(ctx context.Context, meters []*api.Meter) (ext
 	if len(ids) == 0 {
 		return nil, nil
 	}
-	return ids, g.requireLevel(ctx, uint32(levels.ExternalIDs), "an external id needs the upgrade to be final: run 'reweave cluster finalize' first")
+	return ids, nil
 }
 
 // only returns those of the meters that a call has stored.
@@ -112,9 +111,6 @@ func (g Registry) shardOfHash(hash uint32) int { return g.Shards.Map.OfKey(uint6
 
 // eraseExternalIDs asks every shard for its notes, since a restore or a loss can leave some that no home knows of.
 func (g Registry) eraseExternalIDs(ctx context.Context, euis []uint64) error {
-	if reached, err := g.has(ctx, levels.ExternalIDs); err != nil || !reached {
-		return err
-	}
 	results, err := g.inLiveShards(ctx, euis, func(some []uint64) *control.Command {
 		return &control.Command{Op: &control.Command_ReadIds{ReadIds: &control.ReadIDs{Bearers: some}}}
 	})
@@ -140,7 +136,7 @@ func (g Registry) eraseExternalIDs(ctx context.Context, euis []uint64) error {
 	return g.setExternalIDs(ctx, none, noted...)
 }
 
-// ExternalIDOf returns a meter's, or "". It needs the fifth level.
+// ExternalIDOf returns a meter's, or "".
 func (g Registry) ExternalIDOf(ctx context.Context, eui uint64) (string, error) {
 	ids, err := g.readExternalIDs(ctx, []uint64{eui})
 	return ids[eui], err
@@ -152,9 +148,6 @@ func (g Registry) FindMeters(ctx context.Context, r *api.FindMetersRequest) (*ap
 		return nil, status.Errorf(codes.InvalidArgument, "%d ids are over the limit of %d a call", len(r.ExternalIds), api.MaxMetersPerCall)
 	}
 	found := &api.FoundMeters{}
-	if reached, err := g.has(ctx, levels.ExternalIDs); err != nil || !reached {
-		return found, err
-	}
 	wanted, hashes := map[string]bool{}, make([]uint32, len(r.ExternalIds))
 	for i, id := range r.ExternalIds {
 		wanted[api.FoldExternalID(id)], hashes[i] = true, uint32(cold.HashOfID(id))

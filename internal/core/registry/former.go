@@ -41,7 +41,7 @@ func (g Registry) judgeFormers(ctx context.Context, listed *enrolment) (formers,
 		return &control.Command{Op: &control.Command_DescribeFormer{DescribeFormer: refs}}
 	})
 	if err != nil {
-		return f, unlessUnimplemented(err)
+		return f, err
 	}
 	f.judged = true
 	overtaken := namesOf(listed.overtaken)

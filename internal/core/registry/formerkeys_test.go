@@ -86,7 +86,7 @@ func withEachFrame(t *testing.T, story func(_ *depot, withAppKey func(byte) *api
 	}{{api.Profile_PROFILE_PLAIN, 1}, {api.Profile_PROFILE_PLAIN, 2}, {api.Profile_PROFILE_LEAN, 1}, {api.Profile_PROFILE_LEAN, 2}, {api.Profile_PROFILE_FULL, 2}} {
 		t.Run(fmt.Sprint(kind), func(t *testing.T) {
 			for commands := range 8 {
-				story(newDepot(t, levels.Newest, 2*commands), func(key byte) *api.Meter {
+				story(newDepot(t, 2*commands), func(key byte) *api.Meter {
 					return with(lean(1, 1, key), &api.Meter{Profile: kind.profile, FrameVersion: kind.version})
 				})
 			}
@@ -138,7 +138,7 @@ func TestFormerAppSKeysOutlastRestartsAndGoCold(t *testing.T) {
 }
 
 func TestARemovalErasesFormerAppSKeys(t *testing.T) {
-	d := newDepot(t, levels.Newest, 0)
+	d := newDepot(t, 0)
 	old := lean(1, 1, 0xA7)
 	d.enabled(old)
 	d.disabled(old)
@@ -214,7 +214,7 @@ func TestFramesFromBeforeAnAppSKeyChangedWaitUntilTheOperatorSaysWhen(t *testing
 }
 
 func TestAConfirmationSaysThatFramesWaitAndTheyOutlastTheirThreeDays(t *testing.T) {
-	d := newDepot(t, levels.Newest, 0)
+	d := newDepot(t, 0)
 	d.enabled(lean(1, 1, 1))
 	copied := d.send(lean(1, 1, 1))
 	d.disabled(lean(1, 1, 1))
@@ -261,7 +261,7 @@ func TestNoFrameWaitsForAnAppSKeyThatIsNotInDoubt(t *testing.T) {
 			send()
 		},
 	} {
-		d := newDepot(t, levels.Newest, 0)
+		d := newDepot(t, 0)
 		d.enabled(lean(1, 1, 1))
 		story(d)
 		d.expectWaiting(name, lean(1, 1, 1), nil, []uint32{0, 1, 2})
@@ -269,7 +269,7 @@ func TestNoFrameWaitsForAnAppSKeyThatIsNotInDoubt(t *testing.T) {
 }
 
 func TestSeveralChangesOfTheAppSKeyAreSettledLastFirst(t *testing.T) {
-	d := newDepot(t, levels.Newest, 4)
+	d := newDepot(t, 4)
 	d.enabled(lean(1, 1, 1))
 	first, sendFirst := d.hearLater(lean(1, 1, 1))
 	d.confirmed(lean(1, 1, 2), nil)
@@ -366,7 +366,7 @@ func TestFramesThatWaitForAnAnswerOutlastTheirSessionsGoingCold(t *testing.T) {
 		} {
 			for _, guessOff := range []time.Duration{0, time.Hour} {
 				t.Run(fmt.Sprint(doubt, ",", end, ",", guessOff), func(t *testing.T) {
-					d := newDepot(t, levels.Newest, 0)
+					d := newDepot(t, 0)
 					d.enabled(lean(1, 1, 1))
 					d.guessOff = guessOff
 					old, sendOld := d.hearLater(lean(1, 1, 1))

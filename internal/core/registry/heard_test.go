@@ -12,7 +12,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/retry"
@@ -174,8 +173,8 @@ func TestAMeterWithOnlyAPendingSessionIsKnownToACallThatRepeatsIt(t *testing.T) 
 	}
 }
 
-func TestAnErasureFindsTheAddressesThatTheThirdLevelUnlisted(t *testing.T) {
-	c, g := newClusterAt(levels.Third, 3)
+func TestAnErasureFindsTheAddressesThatAnEarlierReleaseUnlisted(t *testing.T) {
+	c, g := newCluster(3)
 	const joins = 7
 	request := &api.RemoveMetersRequest{DevEuis: []uint64{1}}
 	mustPut(t, g, joined(2, 0))
@@ -185,8 +184,13 @@ func TestAnErasureFindsTheAddressesThatTheThirdLevelUnlisted(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	for _, l := range c.leaders {
-		l.Raise(levels.Newest)
+	unlisted := &control.SessionRefs{}
+	for join := range uint32(joins - mostOnceListed) {
+		unlisted.Refs = append(unlisted.Refs, record.RefOf(joined(1, join)))
+	}
+	_, err := g.Shards.InEach(t.Context(), func(int) *control.Command { return &control.Command{Op: &control.Command_Forget{Forget: unlisted}} })
+	if listed, _ := g.listings(t.Context(), request.DevEuis); err != nil || len(listed) != mostOnceListed {
+		t.Fatalf("%d sessions are listed: %v", len(listed), err)
 	}
 	var named atomic.Int64
 	g.Shards.Execute = func(ctx context.Context, number int, command *control.Command) (*control.Result, error) {

@@ -86,7 +86,7 @@ func (g Registry) putCurrentLast(ctx context.Context, known knownMeters) error {
 			}
 		}
 	}
-	return unlessUnimplemented(err)
+	return err
 }
 
 // byMeter describes those of some sessions that have a row, in their order.

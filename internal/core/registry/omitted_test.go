@@ -16,7 +16,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
@@ -152,13 +151,10 @@ func TestTwinsThatAreBothInUseAreNeverStoredSingly(t *testing.T) {
 	twins := func() []*api.Meter {
 		return []*api.Meter{with(joined(1, 1), &api.Meter{InUse: true}), with(joined(1, 1), &api.Meter{DevEui: 2, InUse: true})}
 	}
-	for level, want := range map[uint32]uint64{levels.Third: 0, levels.Fourth: 2} {
-		c, g := newCluster(1)
-		g.Reached = func(_ context.Context, asked uint32) (bool, error) { return level >= asked, nil }
-		_, err := put(t, g, twins()...)
-		if totals := c.states[0].Totals(); status.Code(err) != codes.AlreadyExists || totals.Sessions != want || totals.KeyConflicts != want {
-			t.Errorf("at level %d: %v, and the shard has %v", level, err, totals)
-		}
+	c, g := newCluster(1)
+	_, err := put(t, g, twins()...)
+	if totals := c.states[0].Totals(); status.Code(err) != codes.AlreadyExists || totals.Sessions != 2 || totals.KeyConflicts != 2 {
+		t.Errorf("%v, and the shard has %v", err, totals)
 	}
 }
 

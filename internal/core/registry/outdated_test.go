@@ -14,7 +14,7 @@ const fortnight = 14 * 24 * time.Hour
 
 func TestARemovedMeterReturnsWithAPendingSession(t *testing.T) {
 	first, second := onPort(joined(1, 1), 1), onPort(offered(2), 1)
-	for _, level := range []levels.Level{levels.Third, levels.Fourth} {
+	for _, level := range []levels.Level{levels.Oldest, levels.Newest} {
 		for _, before := range [][]*api.Meter{{first}, {first, second}} {
 			for i, calls := range [][][]*api.Meter{{{first, second}}, {{first}, {second}}, {{second}, {first}}} {
 				c, g := newClusterAt(level, 3)

@@ -5,9 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
@@ -63,12 +60,11 @@ func (g Registry) leaveOutMixed(ctx context.Context, meters []*api.Meter) (rest 
 	_, err = g.inSessionShards(ctx, doubted, func(refs *control.SessionRefs) *control.Command {
 		return &control.Command{Op: &control.Command_Suspend{Suspend: refs}}
 	})
-	return rest, mixed, unlessUnimplemented(err) // the stored pair then stays in use
+	return rest, mixed, err
 }
 
 // supersedeSuspended takes the suspended ones out of some replaced sessions, and returns the rest. Their shards
-// end a suspension only if the successor has the doubted AppSKey. Below the fourth level they have not noted
-// that key, and would end it in any case, so there the session is not marked until a later call.
+// end a suspension only if the successor has the doubted AppSKey.
 func (g Registry) supersedeSuspended(ctx context.Context, replaced []*control.SessionRef, suspended map[name]bool, meters []*api.Meter) (rest []*control.SessionRef, _ error) {
 	if len(suspended) == 0 {
 		return replaced, nil
@@ -93,15 +89,7 @@ func (g Registry) supersedeSuspended(ctx context.Context, replaced []*control.Se
 	_, err := g.inSessionShards(ctx, doubted, func(refs *control.SessionRefs) *control.Command {
 		return &control.Command{Op: &control.Command_SupersedeSuspended{SupersedeSuspended: refs}}
 	})
-	return rest, unlessUnimplemented(err)
-}
-
-// unlessUnimplemented is for a command that a shard does without until an upgrade is final.
-func unlessUnimplemented(err error) error {
-	if status.Code(err) == codes.Unimplemented {
-		return nil
-	}
-	return err
+	return rest, err
 }
 
 func fingerprintOf(m *api.Meter) []byte { return new(new(frame.Key(m.AppSKey)).Fingerprint())[:] }

@@ -70,7 +70,7 @@ func paired(addr uint32, network, application byte) *api.Meter {
 func TestAJoinDoesNotSayWhichAppSKeyASuspendedSessionHad(t *testing.T) {
 	for i := range 4 {
 		right := byte(1 + i%2)
-		_, g := newClusterAt([]levels.Level{levels.Third, levels.Fourth}[i/2], 3)
+		_, g := newClusterAt([]levels.Level{levels.Oldest, levels.Newest}[i/2], 3)
 		mustPut(t, g, paired(1, 1, 1))
 		mustPut(t, g, paired(1, 1, 2))
 		mustPut(t, g, paired(2, 3, 3))

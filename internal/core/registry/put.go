@@ -11,7 +11,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 )
@@ -56,58 +55,36 @@ func invalid(m *api.Meter, err error) error {
 	return status.Errorf(codes.InvalidArgument, "meter %s: %v", frame.EUI64(m.DevEui), err)
 }
 
-// checkLevel refuses the settings that the cluster's level of formats cannot store.
-func (g Registry) checkLevel(ctx context.Context, meters []*api.Meter) error {
-	const reason = "meter %s: %s needs the upgrade to be final: run 'reweave cluster finalize' first"
-	if at := slices.IndexFunc(meters, func(m *api.Meter) bool { return m.AppSKeySince.GetUnixMs() != 0 || m.AppSKeySince.GetFcnt() != 0 }); at >= 0 {
-		return g.requireLevel(ctx, uint32(levels.FormerAppSKeys), reason, frame.EUI64(meters[at].DevEui), "app_s_key_since")
-	}
-	for _, m := range meters {
-		if m.Profile == api.Profile_PROFILE_FULL {
-			return g.requireLevel(ctx, levels.Third, reason, frame.EUI64(m.DevEui), "the profile full")
-		} else if m.GetIntervalS() > 0 {
-			return g.requireLevel(ctx, levels.Third, reason, frame.EUI64(m.DevEui), "an interval")
-		}
-	}
-	return nil
-}
-
 // PutMeters adds or re-keys meters. It lists their sessions at home, stores them
 // at their addresses, takes those that were refused there off the list again,
 // and marks the sessions that the rest replace.
 func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.PutMetersResponse, error) {
-	if err := g.standIn(ctx, r.Meters); err != nil {
+	if err := standIn(r.Meters); err != nil {
 		return nil, err
 	}
 	if err := g.check(r.Meters); err != nil {
 		return nil, err
 	}
-	if err := g.checkLevel(ctx, r.Meters); err != nil {
-		return nil, err
-	}
-	ids, err := g.takeExternalIDs(ctx, r.Meters)
+	ids, err := takeExternalIDs(r.Meters)
 	if err != nil {
 		return nil, err
 	}
 	if err := g.checkRolls(ctx, r.Meters); err != nil {
 		return nil, err
 	}
-	meters, twins, err := g.leaveOutTwins(ctx, r.Meters)
+	if err := checkTwins(r.Meters); err != nil {
+		return nil, err
+	}
+	known, erased, err := g.lookUp(ctx, r.Meters)
 	if err != nil {
 		return nil, err
 	}
-	known, erased, err := g.lookUp(ctx, meters)
-	if err != nil {
-		return nil, err
-	}
-	meters, removed := known.leaveOutRemoved(meters, erased)
+	meters, removed := known.leaveOutRemoved(r.Meters, erased)
 	meters, sharedFlag, err := known.fillOmitted(meters)
 	if err != nil {
 		return nil, err
 	}
-	if err := g.keepAppKeys(ctx, meters, known); err != nil {
-		return nil, err
-	}
+	keepAppKeys(meters, known)
 	meters, mixed, err := g.leaveOutMixed(ctx, meters)
 	if err != nil {
 		return nil, err
@@ -139,7 +116,7 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 		stored, err = g.store(ctx, meters, listed, known, former)
 	}
 	response := listed.count(stored)
-	response.MixedKeys, response.RemovedDevEuis, response.Conflicts = mixed, removed, append(response.Conflicts, twins...)
+	response.MixedKeys, response.RemovedDevEuis = mixed, removed
 	response.SharedFlagDevEuis, response.LastErasures = sharedFlag, erased.of(removed)
 	if g.OnAppKeyChange != nil {
 		for _, change := range stored.appKeys {
@@ -158,7 +135,7 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 	if len(stored.crowdedOut) > 0 {
 		return nil, g.crowdedError(stored.crowdedOut, response)
 	}
-	if len(sharedFlag) > 0 { // before twins, since a client of 0.6 takes those for the only meters left out
+	if len(sharedFlag) > 0 {
 		return nil, sharedFlagError(response)
 	}
 	if len(response.Conflicts) > 0 {

@@ -40,18 +40,6 @@ type Registry struct {
 	Erasing Erasing
 }
 
-// requireLevel refuses a call, for the reason given, unless the cluster has taken up a level.
-func (g Registry) requireLevel(ctx context.Context, level uint32, format string, args ...any) error {
-	if g.Reached == nil {
-		return nil
-	}
-	reached, err := g.Reached(ctx, level)
-	if err == nil && !reached {
-		return status.Errorf(codes.FailedPrecondition, format, args...)
-	}
-	return err
-}
-
 // has reports whether the cluster has taken up a rule.
 func (g Registry) has(ctx context.Context, rule levels.Rule) (bool, error) {
 	if g.Reached == nil {

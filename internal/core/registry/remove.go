@@ -7,7 +7,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
@@ -17,7 +16,7 @@ func (g Registry) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) 
 		return nil, err
 	}
 	bare := bareSessions(r.Sessions)
-	if err := g.standIn(ctx, r.Sessions); err != nil {
+	if err := standIn(r.Sessions); err != nil {
 		return nil, err
 	}
 	atServer, err := fingerprintsOf(r.Sessions)
@@ -92,26 +91,23 @@ func (g Registry) noteOffers(ctx context.Context, euis []uint64) error {
 	_, err = g.inSessionShards(ctx, offers, func(refs *control.SessionRefs) *control.Command {
 		return &control.Command{Op: &control.Command_NoteOffers{NoteOffers: refs}}
 	})
-	return unlessUnimplemented(err)
+	return err
 }
 
 // destroyKeys asks every shard, since no home lists a cold session for good.
 func (g Registry) destroyKeys(ctx context.Context, euis []uint64, atMs int64) error {
-	if cold, err := g.has(ctx, levels.ColdSessions); err != nil || !cold {
-		return err
-	}
 	_, err := g.inLiveShards(ctx, euis, func(some []uint64) *control.Command {
 		return &control.Command{Op: &control.Command_DestroyKeys{DestroyKeys: &control.Meters{DevEuis: some, AtUnixMs: atMs}}}
 	})
 	return err
 }
 
-// inLiveShards is for a command on the cold archives. A shard that has yet to hear of their level has nothing in its own.
+// inLiveShards is for a command on the cold archives.
 func (g Registry) inLiveShards(ctx context.Context, euis []uint64, build func(some []uint64) *control.Command) (all []*control.Result, _ error) {
 	const perCommand = 4096
 	for some := range slices.Chunk(euis, perCommand) {
 		results, err := control.Scatter(ctx, g.Shards, g.Shards.Map.Live(), func(number int) int { return number }, func([]int) *control.Command { return build(some) })
-		if unlessUnimplemented(err) != nil {
+		if err != nil {
 			return nil, err
 		}
 		all = append(all, results...)

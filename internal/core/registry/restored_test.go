@@ -11,7 +11,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/repeats"
@@ -43,7 +42,7 @@ func (d *depot) restoreWith(stored []shard.Delivery) {
 
 func TestASessionThatOnlyATableKnowsIsPutAsANewOne(t *testing.T) {
 	for _, pending := range []bool{true, false} {
-		d := newDepot(t, levels.Newest, 0)
+		d := newDepot(t, 0)
 		d.enabled(lean(1, 1, 1))
 		second, third := joined(1, 2), joined(1, 3)
 		third.Pending = pending
@@ -96,7 +95,7 @@ func TestAFrameThatIsSentAgainHasTheAppSKeyOfItsTime(t *testing.T) {
 }
 
 func TestAReadingThatAStoreHasUnderAMistypedAppSKeyComesAgainAsCiphertext(t *testing.T) {
-	d, right := newDepot(t, levels.Newest, 0), lean(1, 1, 1)
+	d, right := newDepot(t, 0), lean(1, 1, 1)
 	d.enabled(right)
 	garbled, sendGarbled := d.hearLater(right)
 	later, sendLater := d.hearLater(right)
@@ -126,23 +125,6 @@ func TestTheBackupsAppSKeyServesItsReadingsThoughNoStoreHasSeenTheNext(t *testin
 			image.Release()
 		}
 	})
-}
-
-// Such a restore could not note which key each stored reading had, so the backup's must not be assumed.
-func TestARestoreOfTheFifthLevelThatIsMadeFinalDecryptsWithTheImportedKey(t *testing.T) {
-	for _, restoredAgain := range []bool{false, true} {
-		d := newDepot(t, levels.Fifth, 0)
-		d.enabled(lean(1, 1, 1))
-		changed, sendChanged := d.hearLater(lean(1, 1, 2))
-		d.restore(lean(1, 1, 2), changed...) // which ends at the newest level
-		if restoredAgain {
-			d.restoreWith(nil)
-		}
-		d.confirmed(lean(1, 1, 2), nil)
-		d.restart()
-		sendChanged()
-		d.expect("after the import", changed)
-	}
 }
 
 func TestAFrameThatNoStoreHasKeepsTheAppSKeyOfItsTime(t *testing.T) {
@@ -219,7 +201,7 @@ func TestARestoreDeliversWhatADeviceSentBeforeItsServerDisabledIt(t *testing.T) 
 }
 
 func TestAServersFastClockLetsNoDisabledDeviceGoOnAfterARestore(t *testing.T) {
-	d, m := newDepot(t, levels.Newest, 0), lean(1, 1, 1)
+	d, m := newDepot(t, 0), lean(1, 1, 1)
 	d.enabled(m)
 	backup := d.now
 	due, sendDue := d.hearLater(m)
@@ -231,7 +213,7 @@ func TestAServersFastClockLetsNoDisabledDeviceGoOnAfterARestore(t *testing.T) {
 }
 
 func TestADeviceThatARestoredClusterHasSeenEnabledKeepsItsReadings(t *testing.T) {
-	d, m := newDepot(t, levels.Newest, 0), lean(1, 1, 1)
+	d, m := newDepot(t, 0), lean(1, 1, 1)
 	d.enabled(m)
 	backup := d.now
 	heard, send := d.hearLater(m)

@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -82,19 +81,5 @@ func TestBadSettingsAreRefused(t *testing.T) {
 		if _, err := put(t, g, with(joined(1, 1), settings)); status.Code(err) != codes.InvalidArgument {
 			t.Errorf("%v: got %v", settings, err)
 		}
-	}
-}
-
-func TestFullIsRefusedUntilTheUpgradeIsFinal(t *testing.T) {
-	_, g := newCluster(2)
-	meters := []*api.Meter{joined(1, 1), with(joined(2, 1), &api.Meter{Profile: api.Profile_PROFILE_FULL})}
-	final := false
-	g.Reached = func(context.Context, uint32) (bool, error) { return final, nil }
-	if _, err := put(t, g, meters...); status.Code(err) != codes.FailedPrecondition || !strings.Contains(err.Error(), "cluster finalize") || len(sessionsOf(t, g, 1)) > 0 {
-		t.Fatalf("before the upgrade is final: %v", err)
-	}
-	final = true
-	if mustPut(t, g, meters...); sessionsOf(t, g, 2)[0].Profile != api.Profile_PROFILE_FULL {
-		t.Error("the meter has another profile")
 	}
 }

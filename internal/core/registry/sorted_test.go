@@ -6,12 +6,11 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 )
 
 // A command that is not Sorted goes on to a shard that has been sealed, until its time is up.
 func TestEveryCommandOfAMetersLifeLeavesASealedShard(t *testing.T) {
-	d := newDepot(t, levels.Newest, 0)
+	d := newDepot(t, 0)
 	execute := d.g.Shards.Execute
 	d.g.Shards.Execute = func(ctx context.Context, shard int, command *control.Command) (*control.Result, error) {
 		if !command.Sorted() {

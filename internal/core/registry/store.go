@@ -179,7 +179,7 @@ func (g Registry) configure(ctx context.Context, changes []*control.SettingsChan
 	_, err := control.Scatter(ctx, g.Shards, changes, func(c *control.SettingsChange) int { return g.shardOf(c.Ref.DevAddr) }, func(changes []*control.SettingsChange) *control.Command {
 		return &control.Command{Op: &control.Command_Configure{Configure: &control.Configure{Changes: changes}}}
 	})
-	return unlessUnimplemented(err)
+	return err
 }
 
 // firstImportsAhead holds back the other sessions of each meter whose first one closes counters, until that is stored.

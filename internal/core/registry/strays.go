@@ -6,7 +6,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 )
 
 // A stray is a session that is current in its own shard, while its home has another for current. A census lists
@@ -14,17 +13,12 @@ import (
 // If that is wrong, the stray goes on delivering while it is heard, and otherwise goes cold, which loses nothing.
 
 // supersedeStrays has those of some struck sessions count as replaced that are strays beside one of some successors.
-// Below the fifth level a replaced session ends for good, so there its successor must have been heard on a later day.
 func (g Registry) supersedeStrays(ctx context.Context, struck, successors, rolls []*control.SessionRef) error {
 	rows, err := g.described(ctx, struck)
 	strays := slices.DeleteFunc(slices.Clone(struck), func(ref *control.SessionRef) bool {
 		return ref.Pending || rows[nameOf(ref)].GetState() != api.SessionState_SESSION_STATE_CURRENT
 	})
 	if err != nil || len(strays) == 0 {
-		return err
-	}
-	harmless, err := g.has(ctx, levels.ColdSessions)
-	if err != nil {
 		return err
 	}
 	newest := newestIn(rolls)
@@ -36,12 +30,12 @@ func (g Registry) supersedeStrays(ctx context.Context, struck, successors, rolls
 	}
 	strays = slices.DeleteFunc(strays, func(ref *control.SessionRef) bool {
 		own, next := rows[nameOf(ref)], known.current(ref.DevEui)
-		return next.GetState() != api.SessionState_SESSION_STATE_CURRENT || next.Session == own.Session || !harmless && (own.LastDay == 0 || next.LastDay <= own.LastDay)
+		return next.GetState() != api.SessionState_SESSION_STATE_CURRENT || next.Session == own.Session
 	})
 	if _, err = g.inSessionShards(ctx, strays, func(refs *control.SessionRefs) *control.Command {
 		return &control.Command{Op: &control.Command_Supersede{Supersede: refs}}
 	}); err != nil {
 		return err
 	}
-	return unlessUnimplemented(g.relist(ctx, strays))
+	return g.relist(ctx, strays)
 }

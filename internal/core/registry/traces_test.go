@@ -4,17 +4,15 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
 )
 
 func TestASessionThatHasJustJoinedInheritsATrace(t *testing.T) {
 	for _, c := range []struct {
-		level   levels.Level
 		next    uint32
 		pending bool
 		want    int
-	}{{levels.Newest, 0, false, 2}, {levels.Newest, 7, false, 2}, {levels.Newest, 0, true, 2}, {levels.Newest, mostSinceJoin + 1, false, 1}, {levels.Fourth, 0, false, 1}} {
-		cluster, g := newClusterAt(c.level, 3)
+	}{{0, false, 2}, {7, false, 2}, {0, true, 2}, {mostSinceJoin + 1, false, 1}} {
+		cluster, g := newCluster(3)
 		for join := range uint32(2) {
 			m := joined(1, join)
 			m.Profile, m.Fport, m.NextFcnt, m.Pending = api.Profile_PROFILE_LEAN, 1, join*c.next, join == 1 && c.pending

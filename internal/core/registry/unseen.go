@@ -9,7 +9,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
@@ -24,9 +23,6 @@ import (
 func (g Registry) storeUnseen(ctx context.Context, atServer []*api.Meter) error {
 	if len(atServer) == 0 {
 		return nil
-	}
-	if reached, err := g.has(ctx, levels.DisabledSessions); err != nil || !reached {
-		return err
 	}
 	var euis []uint64
 	for _, m := range atServer {
@@ -125,7 +121,7 @@ func (g Registry) dormantAmong(ctx context.Context, refs []*control.SessionRef) 
 
 // putDormant is PutMeters for meters that stay disabled. It wakes none of their sessions, and replaces none.
 func (g Registry) putDormant(ctx context.Context, meters []*api.Meter, known knownMeters) error {
-	if err := g.standIn(ctx, meters); err != nil {
+	if err := standIn(meters); err != nil {
 		return err
 	}
 	meters, _, err := g.leaveOutMixed(ctx, meters)

@@ -49,12 +49,12 @@ func (d *depot) Append(stored []byte) {
 	}
 }
 
-func newDepot(t *testing.T, level levels.Level, failAfter int) *depot {
+func newDepot(t *testing.T, failAfter int) *depot {
 	d := &depot{t: t, failAfter: failAfter}
 	d.cluster, d.g = newCluster(2)
-	d.g.Reached = func(_ context.Context, asked uint32) (bool, error) { return levels.Level(asked) <= level, nil }
+	d.g.Reached = func(_ context.Context, asked uint32) (bool, error) { return levels.Level(asked) <= levels.Newest, nil }
 	for i := range d.states {
-		d.install(i, shard.New(frame.Default(), d, noFeed{}), level)
+		d.install(i, shard.New(frame.Default(), d, noFeed{}), levels.Newest)
 	}
 	d.keepFrames()
 	return d
@@ -176,7 +176,7 @@ func (d *depot) expectBeside(encrypted []uint32, when string, want ...[]uint32) 
 // withEachFailure runs a story once for each place at which its calls may fail.
 func withEachFailure(t *testing.T, story func(*depot)) {
 	for commands := range 40 {
-		story(newDepot(t, levels.Newest, commands))
+		story(newDepot(t, commands))
 	}
 }
 
@@ -210,7 +210,7 @@ func TestKeysThatADeviceGetsWhileDisabledWaitForItsReturn(t *testing.T) {
 
 func TestAPairIsComparedWithOneThatCameWhileItsDeviceWasDisabled(t *testing.T) {
 	for _, mixed := range []*api.Meter{paired(2, 2, 3), paired(2, 3, 2)} {
-		d := newDepot(t, levels.Newest, 0)
+		d := newDepot(t, 0)
 		d.enabled(lean(1, 1, 1))
 		for _, m := range []*api.Meter{paired(1, 1, 1), paired(2, 2, 2), mixed} {
 			d.disabled(m)
@@ -236,7 +236,7 @@ func TestADisablingBringsBackNoKeysAndTakesNone(t *testing.T) {
 		},
 		"another meter's, disabled": func(d *depot) { d.enabled(other); d.disabled(other) },
 	} {
-		d := newDepot(t, levels.Newest, 0)
+		d := newDepot(t, 0)
 		d.enabled(lean(1, 1, 1))
 		before(d)
 		d.send(lean(2, 2, 2))
@@ -245,7 +245,7 @@ func TestADisablingBringsBackNoKeysAndTakesNone(t *testing.T) {
 		d.expect(name)
 	}
 	for _, wasDisabled := range []bool{false, true} {
-		d := newDepot(t, levels.Newest, 0)
+		d := newDepot(t, 0)
 		d.enabled(other)
 		if d.enabled(lean(1, 1, 1)); wasDisabled {
 			d.disabled(paired(1, 1, 1))
@@ -256,18 +256,10 @@ func TestADisablingBringsBackNoKeysAndTakesNone(t *testing.T) {
 	}
 }
 
-func TestADeviceIsDisabledBeforeTheUpgradeIsFinal(t *testing.T) {
-	d := newDepot(t, levels.Fifth, 0)
-	d.enabled(lean(1, 1, 1))
-	d.disabled(paired(2, 2, 2))
-	d.send(lean(1, 1, 1))
-	d.expect("once it is disabled")
-}
-
 // A round that finds a missed join on a disabled device is held up before any one of its commands, while its meter is removed.
 func TestARoundKeepsNoKeysOfAMeterThatIsRemovedMeanwhile(t *testing.T) {
 	for variant := range 2 * 40 {
-		d, pauseAt := newDepot(t, levels.Newest, 0), int32(variant/2)
+		d, pauseAt := newDepot(t, 0), int32(variant/2)
 		d.enabled(lean(1, 1, 1))
 		roundTicket, removalTicket := d.ticket(), d.ticket()
 		if variant%2 == 0 {

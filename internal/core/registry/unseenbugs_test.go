@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
@@ -18,7 +17,7 @@ func (d *depot) shortOf(readings int) error {
 
 func TestANewDeviceThatIsDisabledBeforeItIsSeenDeliversWhatItSent(t *testing.T) {
 	knownbug.Expect(t, "new-device-disabled-unseen", func() error {
-		d := newDepot(t, levels.Newest, 0)
+		d := newDepot(t, 0)
 		sent := d.send(lean(1, 1, 1))
 		d.disabled(lean(1, 1, 1))
 		return d.shortOf(len(sent))
@@ -45,7 +44,7 @@ func TestAChangeOfKeysThatNoRoundSeesWholeGivesNoGarbage(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			knownbug.Expect(t, "unseen-change-of-keys", func() error {
-				d := newDepot(t, levels.Newest, 0)
+				d := newDepot(t, 0)
 				if story(d); len(d.garbled) == 0 {
 					return nil
 				}

@@ -46,7 +46,7 @@ func (g Registry) wake(ctx context.Context, meters []*api.Meter, listed enrolmen
 	if err == nil {
 		err = g.relist(ctx, allRefs(results))
 	}
-	return unlessUnimplemented(err)
+	return err
 }
 
 // relist has some struck sessions listed as replaced.

@@ -2,21 +2,18 @@ package registry
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"slices"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 var errNeedsFingerprint = errors.New("with no AppSKey, frames of version 2 can be verified only by its fingerprint")
 
 // standIn gives each meter that has no AppSKey the stand-in for one, which is all that a shard knows of the matter.
-func (g Registry) standIn(ctx context.Context, meters []*api.Meter) error {
-	some := false
+func standIn(meters []*api.Meter) error {
 	for _, m := range meters {
 		var fingerprint *frame.Fingerprint
 		switch given := m.AppSKeyFingerprint; {
@@ -35,17 +32,14 @@ func (g Registry) standIn(ctx context.Context, meters []*api.Meter) error {
 		default:
 			m.KeysChangeTogether = false // nothing shows whether its AppSKey has changed
 		}
-		m.AppSKey, m.NoAppSKey, m.AppSKeyFingerprint, some = new(frame.Withheld(fingerprint))[:], false, nil, true
+		m.AppSKey, m.NoAppSKey, m.AppSKeyFingerprint = new(frame.Withheld(fingerprint))[:], false, nil
 	}
-	if !some {
-		return nil
-	}
-	return g.requireLevel(ctx, uint32(levels.NoAppSKeys), "a meter with no AppSKey needs the upgrade to be final: run 'reweave cluster finalize' first")
+	return nil
 }
 
 // keepAppKeys leaves keep_app_s_key set only where a session has something to keep. The
 // stand-in then gets that key's fingerprint, so that all steps before the shard's see no change.
-func (g Registry) keepAppKeys(ctx context.Context, meters []*api.Meter, known knownMeters) error {
+func keepAppKeys(meters []*api.Meter, known knownMeters) {
 	for _, m := range meters {
 		if !m.KeepAppSKey {
 			continue
@@ -57,14 +51,8 @@ func (g Registry) keepAppKeys(ctx context.Context, meters []*api.Meter, known kn
 		if m.KeepAppSKey = false; at < 0 || (*frame.Key)(m.AppSKey).HasFingerprint() {
 			continue
 		}
-		has, err := g.has(ctx, levels.Corrections)
-		if err != nil {
-			return err
-		} else if has {
-			m.AppSKey, m.KeepAppSKey = new(frame.Withheld((*frame.Fingerprint)(known[m.DevEui][at].AppSKeyFingerprint)))[:], true
-		}
+		m.AppSKey, m.KeepAppSKey = new(frame.Withheld((*frame.Fingerprint)(known[m.DevEui][at].AppSKeyFingerprint)))[:], true
 	}
-	return nil
 }
 
 // lacksFingerprint reports whether a session was given neither its AppSKey nor that key's fingerprint.

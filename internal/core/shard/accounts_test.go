@@ -150,17 +150,6 @@ func TestOldDaysAreMergedAndNothingIsDropped(t *testing.T) {
 	}
 }
 
-func TestAccountsStartWithWhatTheFirstLevelDelivered(t *testing.T) {
-	r, m := newFirstLevelRig(t), newMeter(1, frame.Strong, 0)
-	r.put(m)
-	r.bring(m, 0, 1, 100)
-	r.bring(m, 3, 1, 100)
-	r.upgrade()
-	r.bring(m, 1, 1, 100)
-	r.bring(m, 5, 1, 100)
-	r.expectTally(4, 0, 1)
-}
-
 // Meters that lost readings must not be crowded out by those that had many rebuilt.
 func TestTheWorstServedAreCutInTheOrderShown(t *testing.T) {
 	r := newRig(t)

@@ -8,7 +8,6 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/garble"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -56,14 +55,6 @@ func (d *delivery) learnKeys(o *offer, m record.Session) {
 	}
 }
 
-// doubtMs is the time that a session notes if the running command brings another AppSKey.
-func doubtMs(l *lifecycle) int64 {
-	if !l.level.Has(levels.FormerAppSKeys) {
-		return 0
-	}
-	return l.nowMs
-}
-
 // keyChange is what a put must know of a session before it starts that, to give it its former keys.
 type keyChange struct {
 	*lifecycle
@@ -78,9 +69,6 @@ type keyChange struct {
 
 func keyChangeBy(l *lifecycle, r table.Row, put *putMeter) keyChange {
 	c, m := keyChange{lifecycle: l, row: r, put: put.Meter}, l.sessions.At(r)
-	if !l.level.Has(levels.FormerAppSKeys) {
-		return c
-	}
 	c.knownMs, c.backedUp = cmp.Or(l.dormant.SuspendedMs(r), l.sessions.SuspendedMs(r)), l.losesBackedUpKey(r, put.Meter)
 	if since := put.AppSKeySince; l.dormant.Has(r) || put.InUse || put.recovering && since == nil || since.GetUnixMs() > 0 || since.GetFcnt() > 0 {
 		c.knownMs = cmp.Or(c.knownMs, l.nowMs)
@@ -117,7 +105,7 @@ func (c keyChange) finish() (doubts bool) {
 func (p *parts) losesBackedUpKey(r table.Row, put *api.Meter) bool {
 	const mostSessions = 1 << 16 // since every checkpoint has their keys
 	m := p.sessions.At(r)
-	return p.level.Has(levels.WitnessedFrames) && p.repeats.Awaits() && m.Live() && !bytes.Equal(new(m.AppSKey())[:], put.AppSKey) && len(p.sessions.FormerKeys()) < mostSessions
+	return p.repeats.Awaits() && m.Live() && !bytes.Equal(new(m.AppSKey())[:], put.AppSKey) && len(p.sessions.FormerKeys()) < mostSessions
 }
 
 func staysEncrypted(keys *frame.Session, u *frame.Uplink) bool {
@@ -135,16 +123,10 @@ func (d *delivery) decrypt(keys *frame.Session, fcnt uint32) (u frame.Uplink, fi
 	// Before the third level a relay's frame takes the AppSKey, which is wrong. But that is
 	// what those logs gave, and they must go on giving the same bytes. They are never served.
 	port := u.Header.Port
-	if port == frame.RelayPort && !d.level.Has(levels.KeyFingerprints) {
-		port = 1
-	}
 	stream := keys.KeyStream(port)
 	d.payload = append(d.payload[:0], u.Payload...)
 	stream.XOR(d.payload, fcnt)
 	u.Payload = d.payload
-	if !d.level.Has(levels.KeyFingerprints) {
-		return u, nil
-	}
 	d.fingerprint = frame.Fingerprint{}
 	if !frame.UsesNwkSKey(port) {
 		d.fingerprint = stream.Fingerprint()
@@ -171,10 +153,8 @@ func (l *lifecycle) appendAppKeyChange(changes []*control.AppKeyChange, r table.
 		return changes
 	}
 	l.garbled.Forget(m.ID())
-	if l.level.Has(levels.KeyFingerprints) {
-		l.totals.AppKeyChanges++
-		memory{l.parts}.forget(r) // or repair would expect more of the same garbage
-	}
+	l.totals.AppKeyChanges++
+	memory{l.parts}.forget(r) // or repair would expect more of the same garbage
 	was, is := old.Fingerprint(), key.Fingerprint()
 	return append(changes, &control.AppKeyChange{Ref: record.RefOf(put), Session: m.ID(), OldFingerprint: was[:], NewFingerprint: is[:]})
 }

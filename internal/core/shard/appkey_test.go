@@ -92,24 +92,12 @@ func (r *rig) relay(m meter, content []byte) *api.Report {
 }
 
 func TestARelayedFrameIsNoReadingOfTheRelay(t *testing.T) {
-	content := []byte("another device's uplink")
-	for _, final := range []bool{true, false} {
-		r, m, want := newRig(t), newMeter(1, frame.Plain, 0), content
-		if !final {
-			r, want = newSecondLevelRig(t), nil
-		}
-		r.put(m)
-		report := r.relay(m, content)
-		r.offer(report)
-		got := r.delivered()[0]
-		if !got.Relayed || got.Payload != nil || got.AppSKeyFingerprint != nil || !bytes.Equal(got.RelayedPayload, want) || !bytes.Equal(got.PhyPayload, report.Frame) {
-			t.Errorf("final %t: the frame is served as {%v}", final, got)
-		}
-		// Replicas of the last release store it decrypted with the AppSKey, and feeds are mended block by block.
-		asBefore := slices.Clone(got.Ciphertext())
-		m.session.KeyStream(1).XOR(asBefore, 0)
-		if bytes.Contains(r.readings[0], asBefore) == final {
-			t.Errorf("final %t: the record is %x", final, r.readings[0])
-		}
+	r, m, content := newRig(t), newMeter(1, frame.Plain, 0), []byte("another device's uplink")
+	r.put(m)
+	report := r.relay(m, content)
+	r.offer(report)
+	got := r.delivered()[0]
+	if !got.Relayed || got.Payload != nil || got.AppSKeyFingerprint != nil || !bytes.Equal(got.RelayedPayload, content) || !bytes.Equal(got.PhyPayload, report.Frame) {
+		t.Errorf("the frame is served as {%v}", got)
 	}
 }

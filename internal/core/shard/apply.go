@@ -5,7 +5,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/held"
@@ -36,31 +35,25 @@ const sweepFrom = 4 << 10
 func (s *State) apply(data []byte) error {
 	header, err := s.log.Open(data)
 	if err != nil {
-		return fmt.Errorf("log entry: %w", orDraft(header.Level, err))
+		return fmt.Errorf("log entry: %w", err)
 	}
 	if header.Fork {
 		s.lifecycle.forkAfterLoss(header.Base)
 		return nil
 	}
-	couldHold := s.level.Has(levels.LostHistories)
-	if s.raiseTo(header.Level); !couldHold { // a shard that begins again forks before it has a level
-		s.lifecycle.holdForLostConsumers()
-	}
+	s.raiseTo(header.Level)
+	s.begun = true
 	before := s.clock
 	s.clock = max(s.clock, header.Clock)
 	holdThroughLeap(&s.parts, before)
-	s.lifecycle.endExpired(before)
+	chill{&s.lifecycle}.freezeExpired(before)
 	sessions.RecoveryOf(s.sessions).Reimports().Expire(s.clock)
 	if s.repeats.Sweep(s.clock, s.closeWitnessed) {
 		sessions.RecoveryOf(s.sessions).DropBackedUpKeys()
 	}
 	s.accounts.CountRescues(s.clock)
 	s.accounts.Retries.Settle(s.clock)
-	if s.level.Has(levels.KeptTimes) {
-		s.kept.Expire(s.clock)
-	} else {
-		legacy{&s.parts}.expireKept()
-	}
+	s.kept.Expire(s.clock)
 	if len(data) >= sweepFrom {
 		s.counters.Sweep(&s.delivery.ahead)
 	}
@@ -71,7 +64,7 @@ func (s *State) apply(data []byte) error {
 			err = s.delivery.apply(&ops[i], &s.lifecycle)
 		}
 		if s.accounts.Overview.Settle(); err != nil {
-			return fmt.Errorf("log entry: %w", orDraft(header.Level, err))
+			return fmt.Errorf("log entry: %w", err)
 		}
 		if len(ops) == 0 {
 			s.delivery.arrivals.Take(&s.delivery.arrived)
@@ -110,7 +103,7 @@ func (d *delivery) apply(op *entry.Op, commands *lifecycle) error {
 		}
 	case entry.GiveUp:
 		for h := d.held.Oldest(); h != nil && h.Number < op.Number; h = d.held.Oldest() {
-			if h.Report.Late() && d.level.Has(levels.SecondPass) {
+			if h.Report.Late() {
 				d.passes.NoteLate(d.totals.Verdicts())
 			}
 			d.judge(h.Report, &record.Finding{Reason: h.Reason}, h)

@@ -56,7 +56,7 @@ func TestThePartsOfAShardDoNotKnowOfOneAnother(t *testing.T) {
 	}
 }
 
-func TestOldRulesStayInTheirFrozenFilesAndTheLeaderOnlyReads(t *testing.T) {
+func TestTheLeaderOnlyReads(t *testing.T) {
 	writable := []string{"sessions.Store", "counters.Sets", "kept.Store", "held.Queue", "passes.Queue", "stats.Traces", "stats.Accounts", "table.Table"}
 	for name, files := range sources(t) {
 		for path, file := range files {
@@ -64,9 +64,6 @@ func TestOldRulesStayInTheirFrozenFilesAndTheLeaderOnlyReads(t *testing.T) {
 				use, ok := node.(*ast.SelectorExpr)
 				if !ok {
 					continue
-				}
-				if strings.HasPrefix(use.Sel.Name, "Legacy") && filepath.Base(path) != "legacy.go" {
-					t.Errorf("%s uses %s", path, use.Sel.Name)
 				}
 				if from, ok := use.X.(*ast.Ident); ok && (name == "leader" || name == "retry") && slices.Contains(writable, from.Name+"."+use.Sel.Name) {
 					t.Errorf("%s could change a %s.%s", path, from.Name, use.Sel.Name)

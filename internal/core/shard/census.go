@@ -4,7 +4,6 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 )
@@ -16,7 +15,7 @@ import (
 func CensusOwed(s *State) uint64 { return s.censusOwed() }
 
 func (p *parts) censusOwed() uint64 {
-	if base := p.readingForks.Last().Base; p.level.Has(levels.Census) && !p.sealed() && base != p.regainedFor {
+	if base := p.readingForks.Last().Base; !p.sealed() && base != p.regainedFor {
 		return base
 	}
 	return 0
@@ -26,9 +25,7 @@ func (p *parts) censusOwed() uint64 {
 func (l *lifecycle) census(c *control.Census) *control.Result {
 	const rowsInPage, allHashes = 1 << 16, 1 << 32
 	home := codec.Range{Part: int(c.GetHome().GetPart()), Of: int(c.GetHome().GetOf())}
-	if !l.level.Has(levels.Census) {
-		return errNotFinal
-	} else if !isRange(home) {
+	if !isRange(home) {
 		return control.Failure(codes.InvalidArgument, "a census needs the range of a home")
 	}
 	from := uint64(c.GetFrom())
@@ -44,15 +41,10 @@ func (l *lifecycle) census(c *control.Census) *control.Result {
 
 func (l *lifecycle) regain(r *control.Regain) *control.Result {
 	switch {
-	case !l.level.Has(levels.Census):
-		return errNotFinal
 	case !l.directory.Regain(r.GetRefs()):
 		return sessions.ErrFull
 	case r.GetCompleteFor() == l.readingForks.Last().Base:
 		l.regainedFor = r.GetCompleteFor()
 	}
-	if l.level.Has(levels.ColdSessions) {
-		return &control.Result{Refs: l.directory.StruckBesideOthers(r.GetRefs())}
-	}
-	return &control.Result{}
+	return &control.Result{Refs: l.directory.StruckBesideOthers(r.GetRefs())}
 }

@@ -119,7 +119,7 @@ func TestTheLastCheckpointLoadsWhateverCameAfterIt(t *testing.T) {
 
 // twoParts returns a checkpoint whose table file has a whole copy and then changes.
 func twoParts(t *testing.T) (checkpoint []byte, dir, file string) {
-	r, dir := newFirstLevelRig(t), t.TempDir()
+	r, dir := newRig(t), t.TempDir()
 	tables := tablefile.New(vfs.System, dir)
 	r.register(0, 1000)
 	r.save(tables)
@@ -180,12 +180,12 @@ func TestTheGoldenChangesLoad(t *testing.T) {
 		r.must(os.WriteFile(filepath.Join(dir, "whole"), imageBytes(t, r.state), 0o644))
 	}
 	read := func(name string) []byte {
-		data, err := os.ReadFile(filepath.Join("testdata/v2", name))
+		data, err := os.ReadFile(filepath.Join("testdata/v14", name))
 		r.must(err)
 		return data
 	}
 	got, want := New(frame.Default(), nil, nil), New(frame.Default(), nil, nil)
-	r.must(got.Load(bytes.NewReader(read("checkpoint")), tablefile.New(vfs.System, "testdata/v2/tables")))
+	r.must(got.Load(bytes.NewReader(read("checkpoint")), tablefile.New(vfs.System, "testdata/v14/tables")))
 	r.must(want.Read(bytes.NewReader(read("whole"))))
 	if got.sessions.Live() != 302 || !bytes.Equal(imageBytes(t, got), imageBytes(t, want)) {
 		t.Fatal("the checkpoint does not give the state that was saved")

@@ -5,7 +5,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
@@ -16,11 +15,9 @@ func (s *State) Check() error {
 		s.sessions.Check(), s.dormant.Check(s.sessions), s.directory.Check(), s.tombstones.Table().Check(), s.repeats.Table().Check(), s.counters.Check(),
 		s.kept.Check(), s.held.Check(), s.consumers.Check(), s.traces.Check(live), s.erased.Check(s.ends()), s.checkSplit(),
 	}
-	if s.level > levels.First {
-		errs = append(errs, s.accounts.Check(&s.totals))
-		if !s.counters.HasRowForEach() {
-			errs = append(errs, errors.New("the digests do not have a row for each session"))
-		}
+	errs = append(errs, s.accounts.Check(&s.totals))
+	if !s.counters.HasRowForEach() {
+		errs = append(errs, errors.New("the digests do not have a row for each session"))
 	}
 	return errors.Join(errs...)
 }
@@ -29,7 +26,7 @@ func (s *State) Check() error {
 // the same entries, whichever checkpoints and snapshots it has been through. It reads the whole state.
 func (s *State) Digest() uint64 {
 	hash := xxhash.New()
-	_, _ = hash.Write(s.appendHead([]byte{byte(s.level)}, s.variant())) // a hash takes all
+	_, _ = hash.Write(s.appendHead([]byte{byte(s.level)})) // a hash takes all
 	_ = s.tables().Write(hash)
 	return hash.Sum64()
 }

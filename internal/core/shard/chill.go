@@ -10,7 +10,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/cold"
 	"fernmoor.example/reweave/internal/core/shard/counters"
@@ -33,9 +32,6 @@ func ChillInto(s *State, a cold.Archive) { s.cold.ArchiveInto(a) }
 
 // execute returns nil for a command that is not about cold sessions.
 func (c chill) execute(command *control.Command) *control.Result {
-	if !c.level.Has(levels.ColdSessions) {
-		return nil
-	}
 	if command.AsksAboutCold() && command.Exhumed.GetColdBatches() != c.cold.Batches() {
 		for _, ref := range command.GetThaw().GetRefs() { // nobody awaits its result
 			c.kept.TryAgain(kept.Due(ref.DevAddr))
@@ -156,11 +152,7 @@ func (c chill) saveCounters(r table.Row) {
 	}
 	m := c.sessions.At(r)
 	accounts := binary.AppendUvarint(binary.AppendUvarint(nil, first), uint64(c.accounts.Horizon(r)))
-	mostBytes := cold.PartBytes
-	if c.level.Has(levels.WholeColdCounters) {
-		mostBytes = math.MaxInt // a live session's are bounded
-	}
-	c.cold.SetCounters(cold.Pair{Addr: m.Addr(), Print: sessions.PrintOf(m)}, counters.Store(accounts, c.counters, r, mostBytes), c.clock)
+	c.cold.SetCounters(cold.Pair{Addr: m.Addr(), Print: sessions.PrintOf(m)}, counters.Store(accounts, c.counters, r, math.MaxInt), c.clock) // a live session's are bounded
 }
 
 // takeOver gives a session that is about to start all that is cold of its address and network key.
@@ -195,16 +187,13 @@ func (c chill) revive(keys *control.ColdKeys) (r table.Row, revived bool) {
 	if p.live || len(p.liveOthers) > 0 || slices.ContainsFunc(p.endedOthers, c.stillClaims) || c.sessions.Used() >= sessions.Most || len(c.cold.Counters(pairOf(m))) == 0 {
 		return 0, false
 	}
-	var room sessions.Correction
-	if c.level.Has(levels.Corrections) { // its kind was accepted once, and nobody would hear of a refusal
-		room = func(bool) bool { return true }
-	}
+	room := sessions.Correction(func(bool) bool { return true }) // its kind was accepted once, and nobody would hear of a refusal
 	kind, ok := room.KindFor(c.sessions, nil, m, sessions.Keeps{})
 	if !ok {
 		return 0, false
 	}
 	if r = p.row; !p.stored {
-		r = sessionRows{c.parts}.add(p.Origin, 0, m.Profile != api.Profile_PROFILE_PLAIN)
+		r = sessionRows{c.parts}.add(p.Origin, 0)
 	}
 	c.joinPast(r, m, &p)
 	c.start(r, m, kind, false, nil)
@@ -245,14 +234,6 @@ func (c chill) wake(r table.Row) (woken bool) {
 // lapseOnReturn lets a session that has woken deliver what its meter has sent until now, and nothing later.
 func (c chill) lapseOnReturn(r table.Row) {
 	sessions.ChillOf(c.sessions).SetLapse(r, sessions.Lapse{Cause: sessions.Returned, UnixMs: c.nowMs, KeptBefore: c.kept.End()})
-}
-
-// migrate takes the keys of disabled meters out of the table in which the fourth level has them.
-func (c chill) migrate() {
-	c.dormant.GiveUpKeys(c.sessions, func(r table.Row, keys *control.ColdKeys) {
-		c.cold.AddKeys(keys, c.clock)
-		c.saveCounters(r)
-	})
 }
 
 // reprieve is for a replaced session that a put has named.

@@ -9,7 +9,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
@@ -139,38 +138,31 @@ func TestARemovalDestroysColdKeys(t *testing.T) {
 }
 
 func TestADisabledMetersKeysLeaveTheMemoryAndAcceptNothingNew(t *testing.T) {
-	for _, level := range []levels.Level{levels.Fourth, levels.Fifth} {
-		r, m := (&rig{t: t, upTo: level}).start(), newMeter(1, frame.Lean, 0)
-		m.session.AppSKey = frame.Key([]byte("a key to look for"))
-		m.AppSKey = m.session.AppSKey[:]
-		r.put(m)
-		r.wait(time.Hour)
-		r.disable(m)
-		r.upTo = 0
-		r.elect()
-		r.age()
-		if archived, _ := r.cold.Page(0, nil); len(archived) == 0 || bytes.Contains(append(imageBytes(t, r.state), archived...), m.AppSKey) {
-			t.Fatal("the key is in an image, or in the clear in the archive")
-		}
-		var want []uint32
-		if level == levels.Fifth { // which knows when it was disabled
-			r.offerHeard(time.Minute, m, 0)
-			want = append(want, 0)
-		}
-		if v := r.offerHeard(r.now, m, 1); v.Reason != api.Reason_REASON_UNKNOWN_METER || r.isInDoubt(m) || r.state.Totals().Sessions > 0 {
-			t.Errorf("while it is disabled, a frame got %v", v)
-		}
-		r.wantCounters(m, want...)
-		returned := r.now
-		r.wake(m)
-		r.offerHeard(returned+time.Second, m, 4)
-		r.offerHeard(returned-time.Second, m, 2)
-		r.age()
-		r.offerHeard(returned+time.Second, m, 5)
-		r.offerHeard(returned-time.Second, m, 3)
-		r.wantCounters(m, append(want, 1, 2, 3)...)
-		r.checkFollower()
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	m.session.AppSKey = frame.Key([]byte("a key to look for"))
+	m.AppSKey = m.session.AppSKey[:]
+	r.put(m)
+	r.wait(time.Hour)
+	r.disable(m)
+	r.elect()
+	r.age()
+	if archived, _ := r.cold.Page(0, nil); len(archived) == 0 || bytes.Contains(append(imageBytes(t, r.state), archived...), m.AppSKey) {
+		t.Fatal("the key is in an image, or in the clear in the archive")
 	}
+	r.offerHeard(time.Minute, m, 0) // before it was disabled
+	if v := r.offerHeard(r.now, m, 1); v.Reason != api.Reason_REASON_UNKNOWN_METER || r.isInDoubt(m) || r.state.Totals().Sessions > 0 {
+		t.Errorf("while it is disabled, a frame got %v", v)
+	}
+	r.wantCounters(m, 0)
+	returned := r.now
+	r.wake(m)
+	r.offerHeard(returned+time.Second, m, 4)
+	r.offerHeard(returned-time.Second, m, 2)
+	r.age()
+	r.offerHeard(returned+time.Second, m, 5)
+	r.offerHeard(returned-time.Second, m, 3)
+	r.wantCounters(m, 0, 1, 2, 3)
+	r.checkFollower()
 }
 
 func TestARestoreLeavesColdSessionsTheirKeysAndClosesTheWitnessedCounters(t *testing.T) {

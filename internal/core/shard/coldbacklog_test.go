@@ -9,7 +9,6 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/store/numbering"
@@ -129,21 +128,16 @@ func TestADisabledDevicesGuessesOutlastALeapOfTheClockAndAShutShard(t *testing.T
 	}
 }
 
-func TestAGuessIsNotEnoughForARemovedMeterOrBelowTheSixthLevel(t *testing.T) {
-	for _, level := range []levels.Level{levels.Fifth, levels.Sixth} {
-		r, m := (&rig{t: t, upTo: level}).start(), newMeter(1, frame.Lean, 0)
-		r.put(m)
-		r.wait(time.Hour)
-		if refs := m.refs(); level == levels.Fifth {
-			r.disable(m)
-		} else {
-			refs.AtUnixMs = r.now.Milliseconds()
-			r.execute(&control.Command{Op: &control.Command_End{End: refs}})
-		}
-		r.offerEdited(record.Report.DoubtTime, time.Minute, m, 0)
-		r.offerHeard(time.Minute, m, 1)
-		r.wantCounters(m, 1)
-	}
+func TestAGuessIsNotEnoughForARemovedMeter(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	r.wait(time.Hour)
+	refs := m.refs()
+	refs.AtUnixMs = r.now.Milliseconds()
+	r.execute(&control.Command{Op: &control.Command_End{End: refs}})
+	r.offerEdited(record.Report.DoubtTime, time.Minute, m, 0)
+	r.offerHeard(time.Minute, m, 1)
+	r.wantCounters(m, 1)
 }
 
 func TestAColdSessionForgetsNoneOfItsUnusedCounters(t *testing.T) {

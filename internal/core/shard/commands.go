@@ -6,7 +6,6 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/consumers"
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -14,16 +13,11 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/stats"
 )
 
-var errNotFinal = control.Failure(codes.Unavailable, "this shard has yet to hear that the upgrade is final")
-
 // execute runs a command whose offsets are positions.
 func (l *lifecycle) execute(command *control.Command) *control.Result {
 	l.nowMs, l.sentMs = command.UnixMs, cmp.Or(command.SentUnixMs, command.UnixMs)
 	if sessions.AsksAboutTombstones(command) && command.Exhumed.GetSpills() != l.tombstones.Batches {
 		return sessions.Stale
-	}
-	if result := (legacy{l.parts}).execute(command); result != nil {
-		return result
 	}
 	if result := (chill{l}).execute(command); result != nil {
 		return result
@@ -44,79 +38,45 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 	case *control.Command_Forget:
 		return l.directory.Forget(op.Forget.GetRefs())
 	case *control.Command_Relist:
-		if l.level.Has(levels.Census) {
-			return l.directory.Relist(op.Relist.GetRefs())
-		}
+		return l.directory.Relist(op.Relist.GetRefs())
 	case *control.Command_Regain:
 		return l.regain(op.Regain)
 	case *control.Command_Census:
 		return l.census(op.Census)
 	case *control.Command_Put:
-		if op.Put.GetAs() != control.Put_AS_USUAL && !l.level.Has(levels.DisabledSessions) {
-			return errNotFinal
-		}
 		return askingForEpoch(l.parts, op.Put.GetMeters(), l.put(op.Put, sessions.FromArchive(command.Exhumed)))
 	case *control.Command_Supersede:
 		return l.supersede(op.Supersede.GetRefs())
 	case *control.Command_SupersedeSuspended:
-		if l.level.Has(levels.DoubtedKeys) {
-			return l.supersede(op.SupersedeSuspended.GetRefs())
-		}
+		return l.supersede(op.SupersedeSuspended.GetRefs())
 	case *control.Command_Configure:
-		if l.level.Has(levels.PendingSettings) {
-			return l.configure(op.Configure.GetChanges())
-		}
+		return l.configure(op.Configure.GetChanges())
 	case *control.Command_InheritTrouble:
-		if l.level.Has(levels.InheritedTrouble) {
-			return l.eachTrouble(op.InheritTrouble, l.accounts.Bequests.Inherit)
-		}
+		return l.eachTrouble(op.InheritTrouble, l.accounts.Bequests.Inherit)
 	case *control.Command_TroublePassed:
-		if l.level.Has(levels.InheritedTrouble) {
-			return l.eachTrouble(op.TroublePassed, l.accounts.Bequests.Passed)
-		}
+		return l.eachTrouble(op.TroublePassed, l.accounts.Bequests.Passed)
 	case *control.Command_Hear:
-		if l.level.Has(levels.Hearings) {
-			return hear(l, op.Hear.GetRefs())
-		}
-		return errNotFinal
+		return hear(l, op.Hear.GetRefs())
 	case *control.Command_HearingsPassed:
-		if l.level.Has(levels.Hearings) {
-			return hearingsPassed(l, op.HearingsPassed.GetRefs())
-		}
+		return hearingsPassed(l, op.HearingsPassed.GetRefs())
 	case *control.Command_TellTime:
-		if l.level.Has(levels.BoundedGuesses) {
-			l.accounts.Schedule.Present = stats.Present(l.nowMs)
-			return &control.Result{}
-		}
+		l.accounts.Schedule.Present = stats.Present(l.nowMs)
+		return &control.Result{}
 	case *control.Command_NoteReimports:
-		if l.level.Has(levels.Reimports) {
-			sessions.RecoveryOf(l.sessions).NoteReimports(op.NoteReimports, l.clock)
-			return &control.Result{}
-		}
-		return errNotFinal
+		sessions.RecoveryOf(l.sessions).NoteReimports(op.NoteReimports, l.clock)
+		return &control.Result{}
 	case *control.Command_Wake:
-		if l.level.Has(levels.DormantKeys) {
-			return l.wake(op.Wake.GetRefs())
-		}
+		return l.wake(op.Wake.GetRefs())
 	case *control.Command_Suspend:
-		if l.level.Has(levels.Suspensions) {
-			return l.suspend(op.Suspend.GetRefs())
-		}
+		return l.suspend(op.Suspend.GetRefs())
 	case *control.Command_Erase:
-		if l.level.Has(levels.Erasures) {
-			return l.erase(op.Erase)
-		}
-		return errNotFinal
-	case *control.Command_ReadIds, *control.Command_WriteIds: // chill takes them at their level
-		return errNotFinal
+		return l.erase(op.Erase)
 	case *control.Command_Split:
 		return l.split(op.Split)
 	case *control.Command_ForgetErasures:
 		return l.forgetErasures(op.ForgetErasures)
 	case *control.Command_BeginEpoch:
-		if l.level.Has(levels.ErasureEpochs) {
-			return beginEpoch(l.parts, record.Epoch(op.BeginEpoch), command.MissedEpoch)
-		}
+		return beginEpoch(l.parts, record.Epoch(op.BeginEpoch), command.MissedEpoch)
 	case *control.Command_End:
 		return askingForEpoch(l.parts, op.End.GetRefs(), l.end(op.End))
 	case *control.Command_Bury:
@@ -124,14 +84,9 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 	case *control.Command_Describe:
 		return l.describe(op.Describe.GetRefs(), sessions.FromArchive(command.Exhumed))
 	case *control.Command_Register:
-		if l.level.Has(levels.ConsumerMarks) {
-			return l.consumers.RegisterMarked(op.Register, command.Provisional)
-		}
-		return l.consumers.Register(op.Register)
+		return l.consumers.RegisterMarked(op.Register, command.Provisional)
 	case *control.Command_Unregister:
-		if l.level.Has(levels.ReusedNames) {
-			l.consumers.NoteRemoval(op.Unregister)
-		}
+		l.consumers.NoteRemoval(op.Unregister)
 		return l.consumers.Unregister(op.Unregister)
 	case *control.Command_GetConsumer:
 		return l.consumers.Get(op.GetConsumer)
@@ -141,7 +96,6 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 		}
 		return l.consumers.Confirm(op.Confirm)
 	case *control.Command_Claim:
-		op.Claim.Keeps = op.Claim.Keeps && l.level.Has(levels.ConsumerMarks)
 		if fork, possible := l.lastLoss(); op.Claim.Keeps && possible {
 			l.consumers.Reinstate(op.Claim, fork)
 		}
@@ -154,22 +108,16 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 		}
 		return l.consumers.Settle(op.Settle)
 	case *control.Command_Release:
-		if fork, possible := l.lastLoss(); l.level.Has(levels.LostHistories) && possible {
+		if fork, possible := l.lastLoss(); possible {
 			l.consumers.ReinstateToRelease(op.Release, fork)
 		}
 		return l.consumers.Release(op.Release)
 	case *control.Command_Doubt:
-		if l.level.Has(levels.SeparateDoubts) {
-			return l.consumers.Doubt(op.Doubt)
-		}
+		return l.consumers.Doubt(op.Doubt)
 	case *control.Command_EndHold:
-		if l.level.Has(levels.LostHistories) {
-			return l.consumers.EndHold(consumers.Hold(op.EndHold), l.readingForks.Last().At)
-		}
+		return l.consumers.EndHold(consumers.Hold(op.EndHold), l.readingForks.Last().At)
 	case *control.Command_CountLate:
-		if l.level.Has(levels.CountedRetries) {
-			return countLate(l.parts, op.CountLate, command.UnixMs)
-		}
+		return countLate(l.parts, op.CountLate, command.UnixMs)
 	case *control.Command_Ends:
 		return &control.Result{End: l.totals.Readings(), VerdictsEnd: l.totals.Verdicts()}
 	}

@@ -106,7 +106,7 @@ func TestACounterThatIsUsedAgainWithinASecondIsOnlyPresumedACopy(t *testing.T) {
 }
 
 func TestACopyIsPresumedJustIfItLacksItsTag(t *testing.T) {
-	for _, level := range []levels.Level{levels.Fourth, levels.Fifth} {
+	for _, level := range []levels.Level{levels.Oldest, levels.Newest} {
 		r, m := (&rig{t: t, upTo: level}).start(), newMeter(1, frame.Lean, 0)
 		r.put(m)
 		withTag := func() *api.Report {
@@ -132,7 +132,7 @@ func TestACopyIsPresumedJustIfItLacksItsTag(t *testing.T) {
 		r.leader.Resolve(strays[1].Number, f, nil)
 		r.wait(timing.HoldAtMost)
 		for report, want := range presumed {
-			if v := r.verdictOf(report); v.GetDevEui() != m.DevEui || v.Reason != api.Reason_REASON_UNSPECIFIED || v.Presumed != (want && level == levels.Fifth) {
+			if v := r.verdictOf(report); v.GetDevEui() != m.DevEui || v.Reason != api.Reason_REASON_UNSPECIFIED || v.Presumed != want {
 				t.Errorf("at level %d: %v", level, v)
 			}
 		}

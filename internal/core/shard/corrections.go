@@ -5,7 +5,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -19,9 +18,6 @@ type corrections struct{ *lifecycle }
 
 // ofKinds returns what lets a command with some meters' settings replace a full table of kinds.
 func (c corrections) ofKinds(meters []*api.Meter) sessions.Correction {
-	if !c.level.Has(levels.Corrections) {
-		return nil
-	}
 	return sessions.CorrectionBy(meters)
 }
 
@@ -39,7 +35,7 @@ func settingsIn(changes []*control.SettingsChange) (given []*api.Meter) {
 // What a handover has closed opens only if the put asks for that, since any list may be older than the readings that another system has delivered.
 func (c corrections) lowerCounter(r table.Row, m *api.Meter) {
 	was := c.sessions.At(r).Next()
-	if !c.level.Has(levels.Corrections) || m.NextFcnt == 0 || m.CounterUnknown || m.InUse {
+	if m.NextFcnt == 0 || m.CounterUnknown || m.InUse {
 		return
 	}
 	if m.Handover && m.Reopen && c.mayReopen(r) && counters.HandOverAgain(c.counters, r, m.NextFcnt, c.clock) || counters.Lower(c.counters, r, m.NextFcnt, c.clock) {
@@ -50,7 +46,7 @@ func (c corrections) lowerCounter(r table.Row, m *api.Meter) {
 
 // mayReopen is false below a horizon, whose readings leave no trace in the row but their marks. Those can look like a handover's, which sets no horizon.
 func (c corrections) mayReopen(r table.Row) bool {
-	return c.level.Has(levels.Corrections) && c.accounts.Horizon(r) == 0
+	return c.accounts.Horizon(r) == 0
 }
 
 // repeatReopening corrects a backup's handover if a store has a reading from below it.
@@ -62,7 +58,7 @@ func (c corrections) repeatReopening(r table.Row, witnessed uint32) {
 
 // repeatHandover closes a session's lower counters if it was new to the lost cluster, and only a store's readings have given it a row.
 func (c corrections) repeatHandover(p *putMeter) {
-	if !p.Handover || p.NextFcnt == 0 || !p.stored || p.live || p.hasOtherTrace() || !c.level.Has(levels.Corrections) || !c.onlyClosesCounters(p.row) {
+	if !p.Handover || p.NextFcnt == 0 || !p.stored || p.live || p.hasOtherTrace() || !c.onlyClosesCounters(p.row) {
 		return
 	}
 	var keptUntil time.Duration
@@ -78,7 +74,7 @@ func (c corrections) repeatHandover(p *putMeter) {
 // unraiseWitnessed comes before a session is joined with its past. A restore's rows have a store's reading as their next counter, and a join
 // would pass the counters up to that without counting them as lost. Their frames would then take back other meters' losses.
 func (c corrections) unraiseWitnessed(r table.Row, m *api.Meter, p *past) {
-	if !c.level.Has(levels.Corrections) || !c.repeats.Begun() || !p.hasOtherTrace() && (!c.cold.MayHave(p.Addr) || len(c.cold.Counters(pairOf(m))) == 0) {
+	if !c.repeats.Begun() || !p.hasOtherTrace() && (!c.cold.MayHave(p.Addr) || len(c.cold.Counters(pairOf(m))) == 0) {
 		return
 	}
 	for _, row := range append([]table.Row{r}, p.endedOthers...) {
@@ -93,7 +89,7 @@ func (c corrections) unraiseWitnessed(r table.Row, m *api.Meter, p *past) {
 // those too: its meter got other firmware, perhaps before it joined again, and stations may hold frames of either. It reports false if there is no room.
 func (c corrections) configureReplaced(r table.Row, change *control.SettingsChange, room sessions.Correction) bool {
 	m := c.sessions.At(r)
-	if !c.level.Has(levels.Corrections) || !m.Live() || !m.Is(record.Superseded) || !change.Header && !change.Length {
+	if !m.Live() || !m.Is(record.Superseded) || !change.Header && !change.Length {
 		return true
 	}
 	keep := sessions.Keeps{Header: !change.Header, Type: true, Length: !change.Length, Interval: true}
@@ -114,7 +110,7 @@ func (c corrections) configureReplaced(r table.Row, change *control.SettingsChan
 // that came with the join, so it loses none of its own, and is left as it is if there is no room for both.
 func (c corrections) addFormats(r table.Row, successor *api.Meter) {
 	m := c.sessions.At(r)
-	if !c.level.Has(levels.Corrections) || !m.Live() || !m.Is(record.Superseded) {
+	if !m.Live() || !m.Is(record.Superseded) {
 		return
 	}
 	own := sessions.Unrefuted(c.sessions, r)

@@ -1,19 +1,15 @@
 package shard
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/record"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func listedAt(next uint32) meter {
@@ -82,24 +78,22 @@ func TestARightCounterTakesBackOnlyTheLossesThatTheWrongOneMadeUp(t *testing.T) 
 	r.must(r.state.Check())
 }
 
-func TestACounterIsLoweredOnlyByAFigureAndAtTheSixthLevel(t *testing.T) {
+func TestACounterIsLoweredOnlyByAFigure(t *testing.T) {
 	unknown, synced := listedAt(5), listedAt(5)
 	unknown.CounterUnknown, synced.InUse = true, true
 	for name, c := range map[string]struct {
-		level levels.Level
 		heard bool
 		given meter
 		want  uint32
 	}{
-		"a correction":           {given: listedAt(5), want: 5},
-		"a join's counter":       {given: listedAt(0), want: 9000},
-		"a lower bound":          {given: unknown, want: 9000},
-		"a network server's":     {given: synced, want: 9000},
-		"yesterday's export":     {given: listedAt(8904), want: 9000},
-		"one that is borne out":  {given: listedAt(5), heard: true, want: 9000},
-		"an upgrade that is due": {given: listedAt(5), level: levels.Fifth, want: 9000},
+		"a correction":          {given: listedAt(5), want: 5},
+		"a join's counter":      {given: listedAt(0), want: 9000},
+		"a lower bound":         {given: unknown, want: 9000},
+		"a network server's":    {given: synced, want: 9000},
+		"yesterday's export":    {given: listedAt(8904), want: 9000},
+		"one that is borne out": {given: listedAt(5), heard: true, want: 9000},
 	} {
-		r, m := (&rig{t: t, upTo: c.level}).start(), listedAt(9000)
+		r, m := newRig(t), listedAt(9000)
 		if r.put(m); c.heard {
 			r.bring(m, 8990, 1, 100)
 		}
@@ -221,25 +215,6 @@ func TestTheRightHandoverMendsOneThatWasTooHigh(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAHandoverFromBeforeTheSixthLevelIsSaidToStayClosed(t *testing.T) {
-	r, m := (&rig{t: t, upTo: levels.Fifth}).start(), reopenedAt(20_000)
-	r.put(newMeter(1, frame.Lean, 30_000))
-	r.upTo = 0
-	r.elect()
-	r.run(time.Second)
-	result := r.ask(&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{m.Meter}}}})
-	if r.state.level != levels.Newest || !slices.Equal(result.StillClosedDevEuis, []uint64{m.DevEui}) {
-		t.Errorf("at level %d it answers %v", r.state.level, result)
-	}
-	knownbug.Expect(t, "handover-of-0.6-cannot-be-reopened", func() error {
-		r.bring(m, 20_000, 1, 100)
-		if r.run(10 * time.Second); len(r.readings) == 0 {
-			return errors.New("its next frame gives no reading")
-		}
-		return nil
-	})
 }
 
 // The lost cluster corrected the handover after the backup, and the stores have two of the readings that followed.

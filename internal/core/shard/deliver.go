@@ -3,7 +3,6 @@ package shard
 import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/arrivals"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/counters"
@@ -61,7 +60,7 @@ func (d *delivery) clean(p entry.Proof, r record.Report, h *held.Copy) error {
 	if err != nil {
 		return err
 	}
-	if d.level.Has(levels.KeptUntilDelivered) && d.whyUnusable(&o) != api.Reason_REASON_UNSPECIFIED {
+	if d.whyUnusable(&o) != api.Reason_REASON_UNSPECIFIED {
 		addr := o.layout.Addr(o.data)
 		if d.kept.Add(addr, r, d.clock); h != nil {
 			d.backdateKept(addr, arrival{held: h})
@@ -70,12 +69,10 @@ func (d *delivery) clean(p entry.Proof, r record.Report, h *held.Copy) error {
 	}
 	o.came = arrival{searched: h != nil, held: h}
 	f, _ := d.deliver(&o)
-	if f.Frame = nil; d.level.Has(levels.UncheckedCopies) { // deliver has told the accounts, if this is a further copy
-		d.record = f.Append(append(d.record[:0], r...))
-		d.storeVerdict(d.record, f.Reason, h)
-	} else {
-		d.judge(r, &f, h)
-	}
+	f.Frame = nil
+	// deliver has told the accounts, if this is a further copy
+	d.record = f.Append(append(d.record[:0], r...))
+	d.storeVerdict(d.record, f.Reason, h)
 	return nil
 }
 
@@ -117,7 +114,7 @@ func (d *delivery) deliver(o *offer) (record.Finding, counters.Receipt) {
 		d.arrived.Add(o.layout, o.data)
 		d.appendReading(o, m, &keys)
 		d.learnKeys(o, m)
-	} else if !o.Rebuilt && (reason == api.Reason_REASON_UNSPECIFIED || reason == api.Reason_REASON_COUNTER_USED && d.level.Has(levels.Ledgers)) {
+	} else if !o.Rebuilt && (reason == api.Reason_REASON_UNSPECIFIED || reason == api.Reason_REASON_COUNTER_USED) {
 		d.heardClean(f.Session, fcnt, o.reports) // a kept frame gets no further verdict
 	}
 	if !receipt.First() && reason == api.Reason_REASON_UNSPECIFIED {
@@ -127,7 +124,7 @@ func (d *delivery) deliver(o *offer) (record.Finding, counters.Receipt) {
 	// A meter waits for the acknowledgement of its latest frame alone.
 	const mtypeConfirmedUp = 4 // in the top three bits of a LoRaWAN frame
 	var confirmed []byte
-	if d.phy[0]>>5 == mtypeConfirmedUp && reason == api.Reason_REASON_UNSPECIFIED && (d.level == levels.First || !m.Is(record.Superseded) && fcnt >= m.Next()-1) {
+	if d.phy[0]>>5 == mtypeConfirmedUp && reason == api.Reason_REASON_UNSPECIFIED && !m.Is(record.Superseded) && fcnt >= m.Next()-1 {
 		confirmed = d.phy
 	}
 	if !receipt.First() {
@@ -144,7 +141,7 @@ func (d *delivery) whyUnusable(o *offer) api.Reason {
 	switch m := d.sessions.At(o.Session); {
 	case m.Is(record.Ended):
 		return api.Reason_REASON_UNKNOWN_METER
-	case m.Is(record.KeyConflict) && d.level > levels.First:
+	case m.Is(record.KeyConflict):
 		return api.Reason_REASON_SHARED_KEYS
 	case m.Suspended(), m.Rekeyed() && d.provesOtherAppSKey(o, m), d.lacksKey(o):
 		return api.Reason_REASON_KEY_IN_DOUBT
@@ -158,13 +155,6 @@ func (d *delivery) whyUnusable(o *offer) api.Reason {
 
 // take asks for a frame's counter. If the frame does not get it, it gives the reason, which is none for a further copy.
 func (d *delivery) take(o *offer, m record.Session) (counters.Receipt, api.Reason) {
-	if d.level == levels.First {
-		return legacy{d.parts}.take(o)
-	}
-	proved := d.level.Has(levels.ProvedVerdicts)
-	if !proved {
-		legacy{d.parts}.closeAfterRestart(o, m)
-	}
 	if d.counters.State(o.Session, o.Frame.FCnt) == counters.Open {
 		if o.Frame.FCnt > m.Next() { // a kept frame may have a counter that this one passes
 			d.kept.TryAgain(kept.Due(m.Addr()))
@@ -172,11 +162,8 @@ func (d *delivery) take(o *offer, m record.Session) (counters.Receipt, api.Reaso
 		o.pause = d.accounts.BeforeTake(o.Session, o.Frame.FCnt, o.reports)
 	}
 	receipt := d.counters.Take(o.Session, &o.Frame, d.clock)
-	switch {
-	case receipt.First():
+	if receipt.First() {
 		return receipt, api.Reason_REASON_UNSPECIFIED
-	case !proved:
-		return receipt, legacy{d.parts}.guess(o)
 	}
 	return receipt, d.counters.WhyNot(o.Session, &o.Frame)
 }
@@ -184,18 +171,18 @@ func (d *delivery) take(o *offer, m record.Session) (counters.Receipt, api.Reaso
 // appendReading is for a frame that has just got its counter, and whose standard form is in d.phy.
 func (d *delivery) appendReading(o *offer, m record.Session, keys *frame.Session) {
 	fcnt, profile := o.Frame.FCnt, o.layout.SentBy(keys).Profile()
-	if d.level.Has(levels.FullProfile) && fcnt+1 == m.Next() { // a backlog says nothing of today's firmware
-		newVersion := !profile.IsStandard() && d.level.Has(levels.FrameVersions) && sessions.NoteVersion(d.sessions, o.Session, keys.Version)
+	if fcnt+1 == m.Next() { // a backlog says nothing of today's firmware
+		newVersion := !profile.IsStandard() && sessions.NoteVersion(d.sessions, o.Session, keys.Version)
 		// Kept frames of the new firmware have had only the few guesses of an unlikely one.
 		if d.sessions.NoteProfile(o.Session, profile) || newVersion {
 			d.kept.TryAgain(kept.Due(m.Addr()) | kept.Changed)
 		}
 	}
-	if d.level.Has(levels.LongGrace) && m.Is(record.Superseded) && fcnt+1 == m.Next() && !o.Kept {
+	if m.Is(record.Superseded) && fcnt+1 == m.Next() && !o.Kept {
 		d.sessions.NoteUse(o.Session)
 	}
 	uplink, fingerprint := d.decrypt(keys, fcnt)
-	if m.Unproved() != 0 && d.level.Has(levels.PendingSettings) && !profile.IsStandard() && (profile != frame.Full || keys.Form != frame.Explicit) {
+	if m.Unproved() != 0 && !profile.IsStandard() && (profile != frame.Full || keys.Form != frame.Explicit) {
 		sessions.Prove(d.sessions, o.Session, len(uplink.Payload), o.Usual)
 	}
 	encrypted := staysEncrypted(keys, &uplink)
@@ -204,13 +191,11 @@ func (d *delivery) appendReading(o *offer, m record.Session, keys *frame.Session
 	}
 	air := stats.AirtimeOf(o.layout, len(d.phy), o.reports)
 	d.totals.CountReading(air, o.Rebuilt)
-	if d.level > levels.First {
-		if !encrypted {
-			memory{d.parts}.remember(o.Session, m, &uplink, o.Kept)
-		}
-		d.accounts.CountReading(o.Session, fcnt, o.reports, air, o.Rebuilt, d.clock)
+	if !encrypted {
+		memory{d.parts}.remember(o.Session, m, &uplink, o.Kept)
 	}
-	if uplink.Header.Confirmed && d.level.Has(levels.CountedRetries) {
+	d.accounts.CountReading(o.Session, fcnt, o.reports, air, o.Rebuilt, d.clock)
+	if uplink.Header.Confirmed {
 		inTime := !o.Kept && !record.Report(o.reports).Late() // or else the meter has given up waiting
 		d.accounts.Retries.Watch(m, fcnt, o.reports, air, o.Rebuilt && inTime, d.clock)
 	}
@@ -241,7 +226,7 @@ func (d *delivery) appendVerdict(verdict []byte, findingAt int, h *held.Copy) {
 	if reason == api.Reason_REASON_UNSPECIFIED {
 		d.accounts.Retries.Heard(session, fcnt, verdict[:findingAt], !rebuilt)
 	}
-	if !rebuilt && (reason == api.Reason_REASON_UNSPECIFIED || reason == api.Reason_REASON_COUNTER_USED && d.level.Has(levels.UncheckedCopies)) {
+	if !rebuilt && (reason == api.Reason_REASON_UNSPECIFIED || reason == api.Reason_REASON_COUNTER_USED) {
 		d.heardClean(session, fcnt, verdict[:findingAt])
 	}
 }

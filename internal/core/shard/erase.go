@@ -9,7 +9,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/held"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -32,17 +31,11 @@ func (p *parts) ends() erased.Ends {
 
 // withoutEarlier makes room for an erasure, since a repeat takes the place of its meter's earlier one.
 func withoutEarlier(l *lifecycle, e *control.Erase) (rest *erased.List, addrs map[uint64][]frame.DevAddr, _ erased.Limits) {
-	if l.level.Has(levels.WholeErasures) {
-		return l.erased.Without(e.GetDevEuis(), e.GetSparesLater())
-	}
-	return l.erased, map[uint64][]frame.DevAddr{}, erased.NewLimits()
+	return l.erased.Without(e.GetDevEuis(), e.GetSparesLater())
 }
 
 // erase is withhold, if there is room.
 func (l *lifecycle) erase(e *control.Erase) *control.Result {
-	if e.GetSparesLater() && !l.level.Has(levels.DatedErasures) {
-		return errNotFinal
-	}
 	rest, _, _ := withoutEarlier(l, e)
 	switch ofNobody := rest.Epochs().EndedByNobody(); {
 	case rest.Len()-ofNobody+len(e.GetDevEuis()) > erased.Most:
@@ -50,7 +43,7 @@ func (l *lifecycle) erase(e *control.Erase) *control.Result {
 	case len(e.GetDevEuis()) == 0 && ofNobody >= erased.Most: // a handover's check
 		return errTooManyHandovers
 	}
-	if e.GetOnlyCheck() && l.level.Has(levels.WholeErasures) {
+	if e.GetOnlyCheck() {
 		return &control.Result{Refs: endedSessions(l.parts, e.GetFindEnded()), Epoch: uint32(epochNow(l.parts))}
 	}
 	return withhold(l, e, false)
@@ -61,18 +54,16 @@ func (l *lifecycle) erase(e *control.Erase) *control.Result {
 func withhold(l *lifecycle, e *control.Erase, restoring bool) *control.Result {
 	rest, addrs, limits := withoutEarlier(l, e)
 	earlier := maps.Clone(addrs)
-	if l.level.Has(levels.DatedErasures) {
-		for eui := range earlier {
-			earlier[eui] = slices.Clone(earlier[eui])
-		}
+	for eui := range earlier {
+		earlier[eui] = slices.Clone(earlier[eui])
 	}
 	keys := newErasedKeys(l, e, restoring)
 	keys.mark()
 	for _, ref := range e.GetSessions() {
-		if eui, addr := ref.GetDevEui(), frame.DevAddr(ref.GetDevAddr()); !l.level.Has(levels.WholeErasures) || !slices.Contains(addrs[eui], addr) {
+		if eui, addr := ref.GetDevEui(), frame.DevAddr(ref.GetDevAddr()); !slices.Contains(addrs[eui], addr) {
 			addrs[eui] = append(addrs[eui], addr)
 		}
-		if r, ok := l.sessions.LookUp(ref); ok && l.level.Has(levels.WholeErasures) {
+		if r, ok := l.sessions.LookUp(ref); ok {
 			eraseRow(l.parts, r)
 		}
 	}
@@ -86,7 +77,7 @@ func withhold(l *lifecycle, e *control.Erase, restoring bool) *control.Result {
 		for _, addr := range addrs[eui] {
 			result.Refs = append(result.Refs, &control.SessionRef{DevEui: eui, DevAddr: uint32(addr)})
 			for r := range l.sessions.Find(addr) { // one that has thawed is not listed either
-				if m := l.sessions.At(r); l.level.Has(levels.ColdSessions) && m.EUI() == eui && !m.Live() {
+				if m := l.sessions.At(r); m.EUI() == eui && !m.Live() {
 					eraseRow(l.parts, r)
 				}
 			}
@@ -102,7 +93,7 @@ func withhold(l *lifecycle, e *control.Erase, restoring bool) *control.Result {
 		c, hadLimit := claimTo(there), limits.Addrs[at] != 0
 		switch {
 		case len(there) == 0:
-		case l.level.Has(levels.DatedErasures) && !slices.ContainsFunc(there, func(key *control.ErasedKey) bool { return !key.FromMark }):
+		case !slices.ContainsFunc(there, func(key *control.ErasedKey) bool { return !key.FromMark }):
 			for _, key := range there {
 				limits.Addrs[at] = max(limits.Addrs[at], key.UntilUnixMs)
 			}
@@ -110,13 +101,13 @@ func withhold(l *lifecycle, e *control.Erase, restoring bool) *control.Result {
 			delete(limits.Addrs, at)
 		case !hadLimit && c.until > l.clock: // it came after the split, or the backup
 		case !hadLimit && slices.Contains(earlier[at.EUI], at.Addr) && l.erased.Heard(erased.AfterAll).HasSince(at.EUI, c.until+1): // a repeat never covers less
-		case l.level.Has(levels.DatedErasures) && c.unixMs > 0 && (e.GetSparesLater() || !rest.Epochs().Divides(c.until)):
+		case c.unixMs > 0 && (e.GetSparesLater() || !rest.Epochs().Divides(c.until)):
 			limits.Addrs[at] = max(limits.Addrs[at], c.unixMs)
 		case rest.Epochs().CoverUntil(at.Addr, c.until):
 			addrs[at.EUI] = slices.DeleteFunc(addrs[at.EUI], func(a frame.DevAddr) bool { return a == at.Addr })
 		}
 	}
-	l.erased = rest.With(e.GetDevEuis(), addrs, l.ends(), l.clock, ifEpochs(l.parts, record.Epoch(e.GetEpoch())))
+	l.erased = rest.With(e.GetDevEuis(), addrs, l.ends(), l.clock, record.Epoch(e.GetEpoch()))
 	limits.ApplyTo(l.erased, len(e.GetDevEuis()))
 	l.resolveErasures()
 	result.Epoch = uint32(epochNow(l.parts))
@@ -126,7 +117,7 @@ func withhold(l *lifecycle, e *control.Erase, restoring bool) *control.Result {
 // beginEpoch is for a handover, or for a shard that has missed an epoch. That may have been an erasure's, so
 // its leader must then flag the earlier reports, of which the copies with damaged addresses are for other shards.
 func beginEpoch(p *parts, epoch record.Epoch, missed bool) *control.Result {
-	if missed && epoch > p.erased.Epochs().Now() && p.level.Has(levels.DatedErasures) && !p.sealed() {
+	if missed && epoch > p.erased.Epochs().Now() && !p.sealed() {
 		p.cold.NoteAnyErasure(p.clock)
 	}
 	p.erased = p.erased.Epochs().Beginning(epoch, p.ends(), p.clock)
@@ -134,7 +125,7 @@ func beginEpoch(p *parts, epoch record.Epoch, missed bool) *control.Result {
 	return &control.Result{}
 }
 
-func epochNow(p *parts) record.Epoch { return ifEpochs(p, p.erased.Epochs().Now()) }
+func epochNow(p *parts) record.Epoch { return p.erased.Epochs().Now() }
 
 // askingForEpoch has the result of a command that can hand keys over name the shard's epoch, if that must be ended.
 // It goes by the rows at the addresses that the command names, so that the repeat of a call which failed halfway is asked too, and no other call waits for it.
@@ -153,14 +144,6 @@ func askingForEpoch[S interface{ GetDevAddr() uint32 }](p *parts, named []S, res
 		}
 	}
 	return result
-}
-
-// ifEpochs returns an epoch, unless the shard's level has none.
-func ifEpochs(p *parts, epoch record.Epoch) record.Epoch {
-	if !p.level.Has(levels.ErasureEpochs) {
-		return record.NoEpoch
-	}
-	return epoch
 }
 
 func eraseRow(p *parts, r table.Row) {

@@ -161,14 +161,6 @@ func TestAnErasureIsForgottenOnlyWhenNothingOfItCanBeServed(t *testing.T) {
 	forget(2, 0)
 }
 
-func TestNoMeterIsErasedBeforeTheUpgradeIsFinal(t *testing.T) {
-	r, m := newSecondLevelRig(t), newMeter(1, frame.Lean, 0)
-	r.put(m)
-	r.offer(r.heard(m, 0, 0))
-	r.erase(m)
-	r.wantWithheld(nil, nil)
-}
-
 func TestAnImageForABackupHasTheLastReadingButNoFrame(t *testing.T) {
 	r, m := newRig(t), newMeter(1, frame.Lean, 0)
 	r.put(m)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/cold"
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -19,7 +18,6 @@ func (s Restoring) RepeatErasures(records []*control.ErasureRecord) error {
 	if len(records) == 0 {
 		return nil
 	}
-	s.raiseTo(levels.Level(levels.ScheduledBackups)) // which the topology had
 	rows := map[uint64][]*control.SessionRef{}
 	for _, record := range records {
 		for _, eui := range record.DevEuis {
@@ -34,7 +32,7 @@ func (s Restoring) RepeatErasures(records []*control.ErasureRecord) error {
 	for _, record := range records {
 		ids := &control.ReadIDs{DevEuis: record.DevEuis, Bearers: record.DevEuis}
 		erase := lacking(record, backedUp)
-		erase.SparesLater = record.SparesLater && s.level.Has(levels.DatedErasures)
+		erase.SparesLater = record.SparesLater
 		var sessions control.SessionRefs
 		for _, eui := range erase.DevEuis {
 			sessions.Refs = append(sessions.Refs, rows[eui]...)

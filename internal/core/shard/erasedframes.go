@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/held"
@@ -29,9 +28,6 @@ func isErased(p *parts, o *offer) bool {
 	w := waited{p, o, erased.HeardMs(o.reports)}
 	if w.precedes(m.EUI(), claim{until: sessions.StillClaimed}) {
 		return true
-	}
-	if !p.level.Has(levels.WholeErasures) {
-		return false
 	}
 	_, ended := p.sessions.SharingKeys(m.EUI(), m.Addr(), m.NwkSKey())
 	return slices.ContainsFunc(ended, func(r table.Row) bool {
@@ -86,7 +82,7 @@ func (w waited) isHeirs(c claim) bool {
 func claimsNeeded(p *parts) func(eui uint64) bool {
 	coversKept := p.erased.CoversKept(p.kept.Floor())
 	return func(eui uint64) bool {
-		return p.level.Has(levels.WholeErasures) && (coversKept(eui) || p.erased.HasSince(eui, p.oldestCopy()))
+		return coversKept(eui) || p.erased.HasSince(eui, p.oldestCopy())
 	}
 }
 
@@ -109,7 +105,7 @@ func (a *arrival) date(p *parts) time.Duration {
 		return a.held.Since
 	}
 	came := a.dateOf(p, a.sources)
-	if a.unverified && p.level.Has(levels.ErasureMarks) {
+	if a.unverified {
 		for r := range record.Reports(a.sources) {
 			came = min(came, a.dateOf(p, r))
 		}
@@ -156,7 +152,7 @@ func (p *parts) backdateKept(addr frame.DevAddr, a arrival) {
 }
 
 func (p *parts) erasureMeets(a arrival) bool {
-	return p.level.Has(levels.WholeErasures) && p.erased.AnySince(a.notBefore(p))
+	return p.erased.AnySince(a.notBefore(p))
 }
 
 // oldestCopy returns a time before which no copy came whose own search may still give a reading.

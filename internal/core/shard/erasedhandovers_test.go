@@ -9,9 +9,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
-	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // putNow is put with a time of day, as every node's has.
@@ -69,33 +66,6 @@ func TestAFrameThatASecondPassKeepsIsErasedWithTheFormerMeterThoughOtherKeysHave
 		}
 		w.home.checkFollower()
 	}
-}
-
-func TestASuspendedSecondPassUndoesNoErasureOfTheFourthLevel(t *testing.T) {
-	suspend := func(pause time.Duration) error {
-		r, m := (&rig{t: t, ample: true, upTo: levels.Fourth}).start(), newMeter(1, frame.Lean, 0)
-		w := &twoShards{t: t, home: r, away: (&rig{t: t, ample: true, upTo: levels.Fourth}).start()}
-		r.put(m)
-		w.arrive(w.hear(m), w.away, true)
-		w.wait(timing.CopiesLast)
-		w.erase(m)
-		for _, r := range w.both() {
-			r.upTo = levels.Fifth
-			r.elect()
-		}
-		w.readAgain(w.away)
-		w.wait(pause)
-		w.forget()
-		r.put(m)
-		if r.try(w.searching[1]); len(r.readings) > 0 {
-			return fmt.Errorf("after %v, the erased reading is delivered", pause)
-		}
-		return nil
-	}
-	if err := suspend(2 * day); err != nil {
-		t.Error(err)
-	}
-	knownbug.Expect(t, "suspended-pass-outlasts-old-erasure", func() error { return suspend(4 * day) })
 }
 
 func TestASuspendedSecondPassGivesAnErasedFrameToNoHeir(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
@@ -94,7 +93,7 @@ func (k erasedKeys) at(at erased.Place) []*control.ErasedKey {
 			add(sessions.PrintOf(m), m.Next(), untilMs, handedOver)
 		}
 	}
-	if len(keys) == 0 && !k.restoring && k.level.Has(levels.DatedErasures) {
+	if len(keys) == 0 && !k.restoring {
 		return k.heirsKeys(at)
 	}
 	return keys
@@ -129,8 +128,6 @@ func (k erasedKeys) claimOf(m record.Session, erasedMs int64) (untilMs int64, ha
 	}
 	ago := max(0, k.clock-until).Milliseconds()
 	switch {
-	case !k.level.Has(levels.DatedErasures):
-		return erasedMs - ago, handedOver
 	case sessions.HandoverMs(m) != 0:
 		return min(erasedMs, sessions.HandoverMs(m)), handedOver
 	case handedOver != nil: // one from an earlier level. This is late by any time for which the shard's clock has stood still
@@ -152,7 +149,7 @@ func claimTo(keys []*control.ErasedKey) (last claim) {
 
 // mark leaves what the reports need that reach the shard later.
 func (k erasedKeys) mark() {
-	if !k.level.Has(levels.ErasureMarks) || k.sealed() {
+	if k.sealed() {
 		return
 	}
 	for _, eui := range k.erase.GetDevEuis() {
@@ -172,7 +169,7 @@ func (k erasedKeys) mark() {
 
 // isRepeat reports whether the erasure is from another history, and so has no time on the shard's clock. The fifth level's logs took no heed of that.
 func (k erasedKeys) isRepeat() bool {
-	return k.restoring || k.erase.GetAtUnixMs() != 0 && k.level.Has(levels.DatedErasures)
+	return k.restoring || k.erase.GetAtUnixMs() != 0
 }
 
 // markAddress marks each of a meter's keys there, or just the address if none is known.
@@ -192,21 +189,13 @@ func (k erasedKeys) markAddress(at erased.Place) {
 		if mark.Clock = k.clock; !k.isRepeat() {
 			mark.Clock = time.Duration(*cmp.Or(key.HandedOver, new(int64(k.clock))))
 		}
-		// A restore has no log to replay. Its mark includes any other of the key, so that still leaves the one that the fifth level expects.
-		if k.level.Has(levels.DatedErasures) || k.restoring {
-			k.marks.Add(mark)
-		} else {
-			legacy{k.parts}.addMark(mark)
-		}
+		k.marks.Add(mark)
 	}
 	k.dateHandovers(at, keys)
 }
 
 // dateHandovers gives the rows the times that they lack, so that no repeat moves them.
 func (k erasedKeys) dateHandovers(at erased.Place, keys []*control.ErasedKey) {
-	if !k.level.Has(levels.DatedErasures) {
-		return
-	}
 	for _, r := range slices.Sorted(k.sessions.Find(at.Addr)) {
 		for _, key := range keys {
 			// A repeat's own time may be earlier than the handover.

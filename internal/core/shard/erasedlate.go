@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/erased"
@@ -31,10 +30,6 @@ func noteStart(l *lifecycle, m record.Session, next uint32, resumed bool) {
 		}
 		return erased.Mark{Addr: m.Addr().NwkAddr(), Print: sessions.PrintOf(m), Next: m.Next(), UnixMs: unixMs, Clock: clock}
 	}
-	if !l.level.Has(levels.DatedErasures) {
-		legacy{l.parts}.addMark(markAt(l.nowMs))
-		return
-	}
 	mark := markAt(l.sentMs)
 	if mark.Next, mark.SparesGuesses = next, true; !l.marks.Any(mark.Addr, func(other erased.Mark) bool { return other.Includes(mark) }) {
 		mark.SparesGuesses = resumed
@@ -44,7 +39,7 @@ func noteStart(l *lifecycle, m record.Session, next uint32, resumed bool) {
 
 // hasResumed reports whether a session has marks, and a reading of its meter since each.
 func (e lateErasure) hasResumed(r table.Row) (resumed bool) {
-	if e.marks.Used() == 0 || !e.level.Has(levels.DatedErasures) {
+	if e.marks.Used() == 0 {
 		return false
 	}
 	m := e.sessions.At(r)
@@ -91,7 +86,7 @@ func (e lateErasure) blank(verdict []byte) []byte {
 	switch {
 	case finding.Session != 0 || !erased.ShowsAny(r, e.format, isMarked):
 		return verdict
-	case r.TimeUncertain() && e.level.Has(levels.DatedErasures) && erased.ShowsAny(r, e.format, e.isInUse):
+	case r.TimeUncertain() && erased.ShowsAny(r, e.format, e.isInUse):
 		return erased.InDoubt(verdict)
 	}
 	return erased.WithheldVerdict(r)
@@ -122,7 +117,7 @@ func (e lateErasure) needsMarks(came entry.Came, layout *frame.Layout, data []by
 	if epochs.Forgot(came.Epoch) {
 		return true
 	}
-	if !e.level.Has(levels.DatedErasures) || came.Epoch == record.NoEpoch || came.Epoch >= epochs.Now() || layout == nil {
+	if came.Epoch == record.NoEpoch || came.Epoch >= epochs.Now() || layout == nil {
 		return false
 	}
 	isOld := came.Earliest != 0 || epochs.Date(came.Epoch, e.clock) < e.oldestCopy() // see claimsNeeded
@@ -132,7 +127,7 @@ func (e lateErasure) needsMarks(came entry.Came, layout *frame.Layout, data []by
 // renewalNeedsMarks reports whether a renewal would take a frame past the erasure of a meter that has no row to show it. The list goes by
 // offsets, and would have to keep every later erasure for as long as the frame waits. An earlier mark, whose clock may have been fast, must not judge it.
 func (e lateErasure) renewalNeedsMarks(offset uint64, addr frame.DevAddr) bool {
-	return e.level.Has(levels.FlaggedRenewals) && e.erased.AnyAfterKept(offset) &&
+	return e.erased.AnyAfterKept(offset) &&
 		!e.marks.Any(addr.NwkAddr(), func(m erased.Mark) bool { return m.Clock < e.kept.AddedAt(offset) })
 }
 

@@ -10,7 +10,6 @@ import (
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // pooled is a copy that the search has had since some time of the rig's.
@@ -118,22 +117,6 @@ func TestAnothersErasureSparesASlowRepairOfAMeterThatWasErasedEarlier(t *testing
 	r.checkFollower()
 }
 
-func TestTheFourthLevelWithholdsASlowRepairByItsWaitAlone(t *testing.T) {
-	r, m := (&rig{t: t, upTo: levels.Fourth}).start(), newMeter(1, frame.Lean, 0)
-	r.put(m)
-	r.wait(time.Hour)
-	before := r.pool(m, 0)
-	r.run(timing.HoldAtMost)
-	r.erase(m)
-	r.put(m)
-	r.wait(2 * timing.CopiesLast)
-	after := r.pool(m, 1)
-	r.run(timing.HoldAtMost)
-	r.tryGroup(m, 0, before)
-	r.tryGroup(m, 1, after)
-	r.wantOnly(m, 1)
-}
-
 func TestASlowRepairThatIsKeptAfterAHandoverIsErasedWithTheFormerMeter(t *testing.T) {
 	r := newRig(t)
 	gone, heir := twins()
@@ -175,8 +158,7 @@ func TestALaterCopyDoesNotDateAFrameThatIsKeptFromOneBeforeAnErasure(t *testing.
 		}
 		return nil
 	}
-	if err := errors.Join(at(levels.Fifth), at(levels.Sixth)); err != nil {
+	if err := errors.Join(at(levels.Oldest), at(levels.Newest)); err != nil {
 		t.Error(err)
 	}
-	knownbug.Expect(t, "paused-search-outlasts-early-erasure", func() error { return at(levels.Fourth) })
 }

@@ -16,7 +16,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -165,11 +164,10 @@ func (f *family) erase(asked *control.Erase) {
 }
 
 // relayErasure tells the sealed members of the keys, and of the addresses that only a live one knew, such as those of its cold sessions.
-func (e *familyErasure) relayErasure(level levels.Level, found *control.Result) {
+func (e *familyErasure) relayErasure(found *control.Result) {
 	e.relayed.Sessions = append(e.relayed.Sessions, found.GetRefs()...)
-	if level.Has(levels.DatedErasures) { // as in the registry, since release 0.6 would apply the entry without them
-		e.relayed.Keys = append(e.relayed.Keys, found.GetErasedKeys()...)
-	}
+	// as in the registry, since release 0.6 would apply the entry without them
+	e.relayed.Keys = append(e.relayed.Keys, found.GetErasedKeys()...)
 	if e.waiting--; e.waiting == 0 {
 		for _, m := range e.sealed {
 			m.serve(leader.Nobody, erasing(e.relayed))
@@ -246,7 +244,7 @@ func (f *family) hearAnswers(m *member) {
 		a := pop(&m.answers)
 		switch r := f.asked[a.To]; {
 		case f.erasures[a.To] != nil:
-			f.erasures[a.To].relayErasure(m.state.level, a.Result)
+			f.erasures[a.To].relayErasure(a.Result)
 		case a.Moved || a.Result == Moved || a.Result == sessions.Stale:
 			f.route(r)
 		case r.report != nil && len(a.Refused) == 0:

@@ -13,7 +13,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
@@ -25,11 +24,10 @@ import (
 func TestOnlyAHandoverClosesTheCountersBelowAFirstImport(t *testing.T) {
 	for _, profile := range []frame.Profile{frame.Lean, frame.Full, frame.Plain} {
 		for _, c := range []struct {
-			level    levels.Level
 			handover bool
 			want     []uint32
-		}{{levels.Fifth, false, []uint32{5000, 4999, 4998}}, {levels.Fifth, true, []uint32{5000}}, {levels.Fourth, false, []uint32{5000}}} {
-			r, m := (&rig{t: t, upTo: c.level}).start(), newMeter(1, profile, 5000)
+		}{{false, []uint32{5000, 4999, 4998}}, {true, []uint32{5000}}} {
+			r, m := newRig(t), newMeter(1, profile, 5000)
 			m.Handover = c.handover
 			r.put(m)
 			r.send(m, 5000, 4999, 4998, 4999)

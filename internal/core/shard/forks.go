@@ -8,7 +8,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/consumers"
 	"fernmoor.example/reweave/internal/store/numbering"
@@ -27,7 +26,7 @@ func (p *parts) addFork(base, readings, verdicts uint64) {
 }
 
 func (l *lifecycle) forkAfterLoss(base uint64) {
-	if l.sealed() && l.level.Has(levels.SealedHolds) { // its feeds have lost nothing, and readers have been told that their ends are for good
+	if l.sealed() { // its feeds have lost nothing, and readers have been told that their ends are for good
 		if l.awaitsSealedHold(base) {
 			l.holdSealed()
 			l.firstHold.base = base
@@ -35,7 +34,8 @@ func (l *lifecycle) forkAfterLoss(base uint64) {
 		return
 	}
 	before := len(l.readingForks)
-	if l.fork(base); len(l.readingForks) > before {
+	again := !l.begun && before > 0 // a shard that has had only forks begins one hold for them all
+	if l.fork(base); len(l.readingForks) > before && !again {
 		l.holdForLostConsumers()
 		holdWhileShut(l.parts)
 	}
@@ -45,26 +45,22 @@ func (l *lifecycle) forkAfterLoss(base uint64) {
 func AwaitsSealedHold(s *State, base uint64) bool { return s.awaitsSealedHold(base) }
 
 func (p *parts) awaitsSealedHold(base uint64) bool {
-	return p.level.Has(levels.SealedHolds) && base > max(p.readingForks.Last().Base, p.firstHold.base)
+	return base > max(p.readingForks.Last().Base, p.firstHold.base)
 }
 
 // holdSealed is holdForLostConsumers for a shard that has no fork to show its loss.
 func (p *parts) holdSealed() {
-	if !p.firstHold.begun && p.level.Has(levels.SealedHolds) {
+	if !p.firstHold.begun {
 		p.firstHold = firstHold{begun: true, from: p.consumers.Needed()}
 	}
-	if p.level.Has(levels.ShutRecoveries) && p.consumers.Needed() < p.totals.Readings() {
+	if p.consumers.Needed() < p.totals.Readings() {
 		p.consumers.BeginHold(p.consumers.Needed())
 	}
 }
 
 func (l *lifecycle) holdForLostConsumers() {
-	switch {
-	case !l.mayHaveLostConsumers():
-	case l.level.Has(levels.ShutRecoveries): // a lost name may be owed what others have yet to confirm, too
+	if l.mayHaveLostConsumers() { // a lost name may be owed what others have yet to confirm, too
 		l.consumers.BeginHold(l.consumers.Needed())
-	default:
-		l.consumers.BeginHold(l.readingForks.Last().At)
 	}
 }
 
@@ -72,9 +68,6 @@ func (l *lifecycle) holdForLostConsumers() {
 func (l *lifecycle) missedByNewName() uint64 { return l.missedBefore(l.consumers.Needed()) }
 
 func (l *lifecycle) missedBefore(start uint64) uint64 {
-	if !l.level.Has(levels.ShutRecoveries) {
-		return 0
-	}
 	from := start
 	if len(l.readingForks) > 0 {
 		from = min(from, l.readingForks[0].At)
@@ -149,18 +142,12 @@ func offsetsIn(command *control.Command) (fields []*uint64) {
 // executeInOffsets runs a command, and changes it. The offset of a lost reading
 // becomes the position of the fork, so it confirms and settles nothing newer.
 func (l *lifecycle) executeInOffsets(command *control.Command) *control.Result {
-	if confirm := command.GetConfirm(); confirm != nil && !l.level.Has(levels.LostHistories) {
-		confirm.Began = nil
-	}
 	forks := l.readingForks
 	if len(forks) == 0 {
 		return l.executeAfterLoss(command)
 	}
 	for _, field := range offsetsIn(command) {
-		position, known := forks.Position(*field)
-		if l.level.Has(levels.LostHistories) {
-			position, known = forks.Resume(*field)
-		}
+		position, known := forks.Resume(*field)
 		if !known || command.GetSettle() == nil && position > l.totals.Readings() {
 			return control.Failure(codes.InvalidArgument, fmt.Sprintf("offset %d is past the feed's end, or of a history that was given up with accept-loss", *field))
 		}
@@ -191,7 +178,7 @@ func (l *lifecycle) executeAfterLoss(command *control.Command) *control.Result {
 		}
 	}
 	name := command.GetRegister()
-	isNew := name != "" && l.level.Has(levels.LostHistories) && l.consumers.Get(name).Code == uint32(codes.NotFound)
+	isNew := name != "" && l.consumers.Get(name).Code == uint32(codes.NotFound)
 	if isNew && command.UnlessMissed && l.missedByNewName() > 0 {
 		return control.Failure(codes.FailedPrecondition, consumers.WouldMiss(name))
 	}
@@ -212,7 +199,7 @@ func (l *lifecycle) executeAfterLoss(command *control.Command) *control.Result {
 }
 
 func (l *lifecycle) mayHaveLostConsumers() bool {
-	return l.level.Has(levels.LostHistories) && len(l.readingForks) > 0 && l.consumers.Needed() <= l.readingForks.Last().At
+	return len(l.readingForks) > 0 && l.consumers.Needed() <= l.readingForks.Last().At
 }
 
 // toOffsets also splits the spans in doubt at each fork, so that they have no gaps.

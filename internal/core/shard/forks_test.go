@@ -15,14 +15,14 @@ import (
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
-func TestOnlyAForkChangesWhatIsStored(t *testing.T) {
-	r, base := newFirstLevelRig(t), numbering.Base(1, 7)
+func TestAForkIsStoredOnce(t *testing.T) {
+	r, base := newRig(t), numbering.Base(1, 7)
 	m := newMeter(1, frame.Lean, 0)
 	r.put(m)
 	r.offer(r.heard(m, 0, 0))
 	r.offer(r.heard(m, 0, 0))
-	if r.leader.Fork(0) != nil || imageBytes(t, r.state)[0] != 1 {
-		t.Error("a shard that has accepted no loss stores something new")
+	if r.leader.Fork(0) != nil {
+		t.Error("a shard that has accepted no loss forks")
 	}
 	r.applyEntry(r.leader.Fork(base))
 	r.offer(r.heard(m, 1, 0))
@@ -35,9 +35,6 @@ func TestOnlyAForkChangesWhatIsStored(t *testing.T) {
 	tables, image, loaded := tablefile.New(vfs.System, t.TempDir()), r.state.Capture(), New(frame.Default(), nil, nil)
 	r.must(image.Save(&checkpoint, tables))
 	image.Release()
-	if whole, saved := imageBytes(t, r.state)[0], checkpoint.Bytes()[0]; whole != 3 || saved != 4 {
-		t.Errorf("the versions are %d and %d", whole, saved)
-	}
 	r.must(loaded.Load(&checkpoint, tables))
 	for _, s := range []*State{r.state, loaded} {
 		if readings, verdicts := s.Forks(); readings.Offset(1) != base || verdicts.Offset(2) != base || verdicts.Offset(1) != 1 {
@@ -48,10 +45,10 @@ func TestOnlyAForkChangesWhatIsStored(t *testing.T) {
 
 func TestOffsetsOfLostReadingsReleaseNoNewOnes(t *testing.T) {
 	s, base := New(frame.Default(), nil, nil), numbering.Base(1, 1<<19)
-	*s.totals.Fields(0)[0] = 100 // clean readings
+	*s.totals.Fields()[0] = 100 // clean readings
 	holder := s.consumers.Register("c").Holder
 	s.addFork(base, 100, 0)
-	*s.totals.Fields(0)[0] = 200
+	*s.totals.Fields()[0] = 200
 	expect := func(command *control.Command, code codes.Code, want string) {
 		t.Helper()
 		r := s.lifecycle.executeInOffsets(command)

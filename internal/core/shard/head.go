@@ -4,15 +4,13 @@ import (
 	"slices"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
-	"fernmoor.example/reweave/internal/core/shard/stats"
 )
 
-// sections end a head from the fifth level on, and take all that is new. A tag is never used for anything else.
+// sections end a head, and take all that is new. A tag is never used for anything else.
 func (p *parts) sections() codec.Sections {
 	return codec.Sections{
 		{Tag: 1, Append: p.appendSplit, Read: p.readSplit},
@@ -37,58 +35,17 @@ func (p *parts) sections() codec.Sections {
 	}
 }
 
-// fields are the words that follow the clock. The counts of live sessions and held copies follow from the rest.
-func (p *parts) fields(v variant) []*uint64 {
-	reasons := stats.Reasons
-	if v.level == levels.First {
-		reasons = stats.FirstReasons
-	}
-	return slices.Concat(p.consumers.Fields(), []*uint64{new(p.sessions.Live()), new(uint64(p.held.Count()))}, p.totals.Fields(reasons))
-}
-
-func (p *parts) thirdLevelFields() []*uint64 {
-	return slices.Concat([]*uint64{&p.tombstones.Batches, &p.totals.AppKeyChanges}, p.kept.ThirdLevelFields(), p.counters.ThirdLevelFields())
-}
-
-// appendHead appends all but the tables. Each variant begins as the one before it.
-func (p *parts) appendHead(head []byte, v variant) []byte {
-	head = codec.AppendFields(codec.AppendWords(head, uint64(p.clock)), p.fields(v)...)
-	head = p.held.AppendHead(p.consumers.AppendHead(p.sessions.AppendExpiries(head)))
-	if !v.forks {
-		return head
-	}
-	head = codec.AppendWords(head, uint64(len(p.readingForks)))
-	for i, fork := range p.readingForks {
-		head = codec.AppendWords(head, fork.Base, fork.At, p.verdictForks[i].At)
-	}
-	if v.level == levels.First {
-		return head
-	}
-	for _, part := range p.headParts() {
-		head = part.append(head)
-	}
-	if v.level >= levels.Third {
-		head = p.accounts.Schedule.AppendHead(p.sessions.AppendIntervals(head))
-		head = p.erased.AppendHead(p.appendRange(codec.AppendFields(head, p.thirdLevelFields()...)))
-		for _, part := range p.fourthLevelParts(v) {
-			head = part.append(head)
-		}
-		return p.lastPart(v).append(head)
-	}
-	if p.tombstones.Batches > 0 {
-		head = codec.AppendWords(head, p.tombstones.Batches)
-	}
-	return head
-}
-
-type headPart struct {
-	append func([]byte) []byte
-	read   func(*codec.Cursor)
-}
-
-// headParts are those that the second level added.
+// headParts are all of a head before its sections, in their order.
 func (p *parts) headParts() []headPart {
+	// The counts of live sessions and held copies follow from the rest.
+	counts := words(slices.Concat(p.consumers.Fields(), []*uint64{new(p.sessions.Live()), new(uint64(p.held.Count()))}, p.totals.Fields())...)
 	return []headPart{
+		{func(head []byte) []byte { return codec.AppendWords(head, uint64(p.clock)) }, func(c *codec.Cursor) { p.clock = time.Duration(c.U64()) }},
+		counts,
+		{p.sessions.AppendExpiries, p.sessions.ReadExpiries},
+		{p.consumers.AppendHead, p.consumers.ReadHead},
+		{p.held.AppendHead, p.held.ReadHead},
+		{p.appendForks, func(c *codec.Cursor) { c.Counted(func() { p.addFork(c.U64(), c.U64(), c.U64()) }) }},
 		{p.sessions.AppendKinds, p.sessions.ReadKinds},
 		{p.kept.AppendHead, p.kept.ReadHead},
 		{p.counters.AppendOpenToKept, p.counters.ReadOpenToKept},
@@ -97,58 +54,50 @@ func (p *parts) headParts() []headPart {
 		{p.accounts.AppendHead, p.accounts.ReadHead},
 		{p.traces.AppendHead, p.traces.ReadHead},
 		{p.log.AppendHead, p.log.ReadHead},
-	}
-}
-
-func (p *parts) fourthLevelParts(v variant) []headPart {
-	if v.level < levels.Fourth {
-		return nil
-	}
-	return []headPart{
+		{p.sessions.AppendIntervals, p.sessions.ReadIntervals},
+		{p.accounts.Schedule.AppendHead, p.accounts.Schedule.ReadHead},
+		words(slices.Concat([]*uint64{&p.tombstones.Batches, &p.totals.AppKeyChanges}, p.kept.Fields(), p.counters.Fields())...),
+		{p.appendRange, p.readRange},
+		// The list is replaced as it is read, so its methods cannot be bound before.
+		{func(head []byte) []byte { return p.erased.AppendHead(head) }, func(c *codec.Cursor) { p.erased = erased.ReadHead(c) }},
 		{p.sessions.Doubts().AppendHead, p.sessions.Doubts().ReadHead},
 		{p.consumers.AppendMarks, p.consumers.ReadMarks},
 		{p.kept.Rebuilt().AppendHead, p.kept.Rebuilt().ReadHead},
 		{p.accounts.AppendTimes, p.accounts.ReadTimes},
-		{p.erased.AppendTimes, p.erased.ReadTimes},
-		{func(head []byte) []byte { return codec.AppendWords(head, p.regainedFor) }, func(c *codec.Cursor) { c.Words(&p.regainedFor) }},
+		{func(head []byte) []byte { return p.erased.AppendTimes(head) }, func(c *codec.Cursor) { p.erased.ReadTimes(c) }},
+		words(&p.regainedFor),
 	}
 }
 
-// lastPart takes all the bytes that are left.
-func (p *parts) lastPart(v variant) headPart {
-	if v.level < levels.Fifth {
-		return headPart{p.appendSplit, p.readSplit}
-	}
-	return headPart{p.sections().Append, p.sections().Read}
+type headPart struct {
+	append func([]byte) []byte
+	read   func(*codec.Cursor)
 }
 
-func (p *parts) readHead(c *codec.Cursor, v variant) error {
-	p.clock = time.Duration(c.U64())
-	c.Words(p.fields(v)...)
-	p.sessions.ReadExpiries(c)
-	p.consumers.ReadHead(c)
-	p.held.ReadHead(c)
-	if v.forks {
-		c.Counted(func() { p.addFork(c.U64(), c.U64(), c.U64()) })
+func words(fields ...*uint64) headPart {
+	return headPart{func(head []byte) []byte { return codec.AppendFields(head, fields...) }, func(c *codec.Cursor) { c.Words(fields...) }}
+}
+
+func (p *parts) appendForks(head []byte) []byte {
+	head = codec.AppendWords(head, uint64(len(p.readingForks)))
+	for i, fork := range p.readingForks {
+		head = codec.AppendWords(head, fork.Base, fork.At, p.verdictForks[i].At)
 	}
-	if v.level == levels.First {
-		return c.Err()
+	return head
+}
+
+// appendHead appends all but the tables.
+func (p *parts) appendHead(head []byte) []byte {
+	for _, part := range p.headParts() {
+		head = part.append(head)
 	}
+	return p.sections().Append(head)
+}
+
+func (p *parts) readHead(c *codec.Cursor) error {
 	for _, part := range p.headParts() {
 		part.read(c)
 	}
-	if v.level >= levels.Third {
-		p.sessions.ReadIntervals(c)
-		p.accounts.Schedule.ReadHead(c)
-		c.Words(p.thirdLevelFields()...)
-		p.readRange(c)
-		p.erased = erased.ReadHead(c)
-		for _, part := range p.fourthLevelParts(v) {
-			part.read(c)
-		}
-		p.lastPart(v).read(c)
-	} else if len(c.Data) > 0 {
-		p.tombstones.Batches = c.U64()
-	}
+	p.sections().Read(c)
 	return c.Err()
 }

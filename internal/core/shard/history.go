@@ -7,7 +7,6 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/history"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/bookmarks"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
@@ -89,7 +88,7 @@ func (d memory) remember(r table.Row, m record.Session, u *frame.Uplink, wasKept
 		return
 	}
 	trace := d.traces.Edit(r, byte(kind.Len), byte(d.format.ReadingLen()))
-	if trace.Gap(u.FCnt) <= 0 && u.FCnt+1 == m.Next() && d.level.Has(levels.InheritedTraces) {
+	if trace.Gap(u.FCnt) <= 0 && u.FCnt+1 == m.Next() {
 		clear(trace) // its counter's low bits only seem to lie ahead
 	}
 	l := &d.teaching.lesson
@@ -172,7 +171,7 @@ func (d memory) bequest(r table.Row) []byte { return slices.Clone(d.traces.First
 func (d memory) inherit(put *control.Put) {
 	for i, data := range put.Traces[:min(len(put.Traces), len(put.Meters))] {
 		inherited := history.Trace(data)
-		if !d.level.Has(levels.InheritedTraces) || !inherited.Sound() {
+		if !inherited.Sound() {
 			continue
 		}
 		r, stored := d.sessions.RowOf(record.OriginOfMeter(put.Meters[i]))

@@ -10,7 +10,6 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/history"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/passes"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -86,12 +85,7 @@ func TestTracesTravelInImagesAndEndWithTheirMeters(t *testing.T) {
 }
 
 func TestAFirstReadingMakesNoTable(t *testing.T) {
-	r := (&rig{t: t, upTo: levels.Fourth}).start()
-	r.put(newMeter(1, frame.Plain, 0))
-	if len(r.state.traces.Tables()) > 0 {
-		t.Error("a fleet that cannot be repaired has room for traces")
-	}
-	r = newRig(t)
+	r := newRig(t)
 	last := newMeter(3, frame.Plain, 0)
 	r.put(newMeter(2, frame.Lean, 0))
 	r.put(last)

@@ -3,15 +3,12 @@ package shard
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
-	"fmt"
 	"io"
 	"slices"
 
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/entry"
-	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/core/shard/table"
 	"fernmoor.example/reweave/internal/store/tablefile"
 )
@@ -23,65 +20,16 @@ import (
 //
 // parts.appendHead gives the order of the head, and parts.tables that of the tables.
 type Image struct {
-	head    []byte
-	tables  table.Images
-	variant variant
-}
-
-// variant says what a head has. A release that would misread it then stops.
-type variant struct {
-	level levels.Level
-	forks bool // which only the first level can lack
-}
-
-// forkedVersions is added to the first level's versions if its head has forks.
-const forkedVersions = 2
-
-func (p *parts) variant() variant {
-	return variant{p.level, p.level > levels.First || len(p.readingForks) > 0}
-}
-
-func (v variant) versions() (whole, checkpoint byte) {
-	f := v.level.Formats()
-	if v.level == levels.First && v.forks {
-		return f.Snapshot + forkedVersions, f.Checkpoint + forkedVersions
-	}
-	return f.Snapshot, f.Checkpoint
-}
-
-func variantOf(version byte) (v variant, isWhole, known bool) {
-	for v.level = levels.First; v.level <= levels.Newest; v.level++ {
-		for _, v.forks = range []bool{true, false} {
-			if whole, checkpoint := v.versions(); version == whole || version == checkpoint {
-				return v, version == whole, true
-			}
-		}
-	}
-	return variant{}, false, false
+	head   []byte
+	tables table.Images
+	level  levels.Level
 }
 
 func (p *parts) tables() table.Tables {
-	first := table.Tables{p.sessions.Table(), p.directory.Table()}
-	if p.level == levels.First {
-		return first
-	}
-	if p.level.Has(levels.Intervals) {
-		first = append(first, p.accounts.Schedule.Beats())
-	}
-	if p.level.Has(levels.DormantKeys) {
-		first = append(first, p.dormant.Table())
-	}
-	if p.level.Has(levels.ErasureMarks) {
-		first = append(first, p.marks.Table)
-	}
-	all := slices.Concat(first, p.counters.Tables(), table.Tables{p.tombstones.Table()}, p.accounts.Tables(), p.traces.Tables())
-	if p.level.Has(levels.Arrears) {
-		all = append(all, p.accounts.Schedule.Arrears().Table)
-	}
-	if p.level.Has(levels.Resends) {
-		all = append(all, p.repeats.Table())
-	}
-	return all
+	return slices.Concat(
+		table.Tables{p.sessions.Table(), p.directory.Table(), p.accounts.Schedule.Beats(), p.dormant.Table(), p.marks.Table},
+		p.counters.Tables(), table.Tables{p.tombstones.Table()}, p.accounts.Tables(), p.traces.Tables(),
+		table.Tables{p.accounts.Schedule.Arrears().Table, p.repeats.Table()})
 }
 
 // AddedBytes returns about how much a shard's table file must grow at its next checkpoint.
@@ -92,17 +40,15 @@ func AddedBytes(s *State) uint64 { return uint64(s.tables().AddedBytes()) }
 func (s *State) Capture() *Image { return s.capture() }
 
 // CaptureForBackup is Capture without the frames that later entries may refer to, so the image is only for a shard
-// that begins a new log. At the earlier levels it also lacks the meters' last readings, as their releases promised.
+// that begins a new log.
 func (s *State) CaptureForBackup() *Image {
 	bare := s.parts
-	if bare.log = entry.NewReader(); !s.level.Has(levels.ScheduledBackups) {
-		bare.traces = stats.Traces{}
-	}
+	bare.log = entry.NewReader()
 	return bare.capture()
 }
 
 func (p *parts) capture() *Image {
-	return &Image{head: p.appendHead(nil, p.variant()), tables: p.tables().Capture(), variant: p.variant()}
+	return &Image{head: p.appendHead(nil), tables: p.tables().Capture(), level: p.level}
 }
 
 // Release ends the image's use.
@@ -115,8 +61,7 @@ func (im *Image) writeHead(w io.Writer, version byte) error {
 
 // Write encodes the whole image.
 func (im *Image) Write(w io.Writer) error {
-	version, _ := im.variant.versions()
-	if err := im.writeHead(w, version); err != nil {
+	if err := im.writeHead(w, im.level.Formats().Snapshot); err != nil {
 		return err
 	}
 	return im.tables.Write(w)
@@ -125,12 +70,11 @@ func (im *Image) Write(w io.Writer) error {
 // Save brings a table file up to date, and writes a checkpoint that refers to it.
 // All of a State's images go to one table file, the one that it was loaded from if any.
 func (im *Image) Save(w io.Writer, to table.File) error {
-	_, version := im.variant.versions()
-	mark, err := im.tables.Save(to, func(file io.Writer) io.Writer { return beside{file, w} }, im.variant.level > levels.First)
+	mark, err := im.tables.Save(to, func(file io.Writer) io.Writer { return beside{file, w} })
 	if err != nil {
 		return err
 	}
-	if err := im.writeHead(w, version); err != nil {
+	if err := im.writeHead(w, im.level.Formats().Checkpoint); err != nil {
 		return err
 	}
 	return binary.Write(w, binary.LittleEndian, mark)
@@ -157,26 +101,26 @@ func (s *State) Load(r io.Reader, from table.File) error {
 	if _, err := io.ReadFull(r, start[:]); err != nil {
 		return err
 	}
-	v, whole, known := variantOf(start[0])
-	if !known || !whole && from == nil {
-		return fmt.Errorf("%w: a shard's state has format version %d", errors.ErrUnsupported, start[0])
+	version := start[0]
+	level, known := levels.Find(func(f levels.Formats) bool { return version == f.Snapshot || version == f.Checkpoint && from != nil })
+	if !known {
+		return levels.Unreadable("a shard's state", version, func(f levels.Formats) byte { return f.Snapshot })
 	}
-	s.raiseTo(v.level)
+	s.raiseTo(level)
+	s.begun = true
 	var head bytes.Buffer
 	if _, err := io.CopyN(&head, r, int64(binary.LittleEndian.Uint32(start[1:]))); err != nil {
 		return err
 	}
-	if err := s.readHead(&codec.Cursor{Data: head.Bytes()}, v); err != nil {
-		return orDraft(v.level, err)
+	if err := s.readHead(&codec.Cursor{Data: head.Bytes()}); err != nil {
+		return err
 	}
-	if err := s.readTables(r, from, whole); err != nil {
+	if err := s.readTables(r, from, version == level.Formats().Snapshot); err != nil {
 		return err
 	}
 	s.sessions.Loaded()
 	s.accounts.Loaded()
-	if s.level == levels.First {
-		legacy{&s.parts}.loaded()
-	} else if !s.counters.HasRowForEach() {
+	if !s.counters.HasRowForEach() {
 		return codec.ErrMalformed
 	}
 	return nil
@@ -190,5 +134,5 @@ func (p *parts) readTables(r io.Reader, from table.File, whole bool) error {
 	if err := binary.Read(r, binary.LittleEndian, &mark); err != nil {
 		return err
 	}
-	return p.tables().Load(from, mark, p.level > levels.First)
+	return p.tables().Load(from, mark)
 }

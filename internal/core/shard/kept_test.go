@@ -104,8 +104,8 @@ func TestAFrameThatOutrunsItsRekeyHasACleanVerdict(t *testing.T) {
 		"the re-key is a new leader's": func(r *rig, m meter) { r.commit(); r.elect(); r.put(m) },
 		"an election follows it":       func(r *rig, m meter) { r.put(m); r.elect() },
 	} {
-		for i, start := range []func(rapid.TB) *rig{newRig, newRig, newSecondLevelRig} {
-			r, m := start(t), newMeter(1, frame.Lean, 0)
+		for i := range 2 {
+			r, m := newRig(t), newMeter(1, frame.Lean, 0)
 			if i > 0 {
 				other := newMeter(2, frame.Lean, 0)
 				other.DevAddr = m.DevAddr
@@ -144,20 +144,10 @@ func TestKeptFramesAreDeliveredOnceWhatWasMissingArrives(t *testing.T) {
 		"it had been removed":       func(r *rig, m meter) { r.put(m); r.remove(m) },
 		"its key was wrong":         func(r *rig, m meter) { m = m.clone(); m.NwkSKey[5] = 1; r.put(m) },
 		"its header was wrong":      func(r *rig, m meter) { m = m.clone(); m.Fport++; m.NwkSKey[5] = byte(plainness(m)); r.put(m) },
-		"its profile was wrong": func(r *rig, m meter) {
-			m = m.clone()
-			if m.Profile == api.Profile_PROFILE_SPREAD {
-				m.Profile = api.Profile_PROFILE_LEAN
-				r.put(m)
-			}
-		},
 	} {
 		for _, p := range allProfiles {
 			t.Run(name+"/"+p.String(), func(t *testing.T) {
 				r, m := newRig(t), newMeter(1, p, 1000)
-				if name == "its profile was wrong" { // at the third level such frames need not wait
-					r = newSecondLevelRig(t)
-				}
 				before(r, m)
 				for _, i := range rand.New(rand.NewPCG(1, 2)).Perm(280) {
 					r.offerFrom(1, r.heard(m, 1000+uint32(i), 0))

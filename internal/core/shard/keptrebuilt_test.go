@@ -10,7 +10,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
@@ -88,14 +87,11 @@ func TestARebuiltFrameAndItsCleanCopyGiveOneReading(t *testing.T) {
 	}
 }
 
-func TestARebuiltFrameIsNotKeptBelowTheFourthLevelOrDeliveredAfterAnErasure(t *testing.T) {
-	third, erased, m := (&rig{t: t, thirdLevel: true}).start(), newRig(t), newMeter(1, frame.Lean, 0)
+func TestARebuiltFrameIsNotDeliveredAfterAnErasure(t *testing.T) {
+	erased, m := newRig(t), newMeter(1, frame.Lean, 0)
 	erased.put(m)
 	erased.remove(m)
 	erased.execute(&control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: []uint64{m.DevEui}, Sessions: m.refs().Refs}}})
-	if third.tryInVain(third.searched(m, 0, true)); third.state.Kept().Added != 0 {
-		t.Errorf("%+v", third.state.Kept())
-	}
 	erased.tryInVain(erased.searched(m, 0, true))
 	erased.wait(time.Minute)
 	erased.put(m)
@@ -150,11 +146,6 @@ func (r *rig) rebuildBeforeKeys() error {
 		return errors.New("its keys have come, and it has no reading")
 	}
 	return nil
-}
-
-func TestARebuiltFrameIsKeptBeforeTheUpgradeIsFinal(t *testing.T) {
-	r := (&rig{t: t, upTo: levels.Fourth}).start()
-	r.must(r.rebuildBeforeKeys())
 }
 
 func TestARebuiltFrameOfANewRangeIsKept(t *testing.T) {

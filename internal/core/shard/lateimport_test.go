@@ -29,9 +29,9 @@ func neighbourOf(m meter, eui uint64) meter {
 
 // The first import's Retry is still reading the disk when a second import names the same address.
 func TestOwedFramesSurviveAnOvertakenRetry(t *testing.T) {
-	for i, p := range allProfiles {
+	for _, p := range allProfiles {
 		t.Run(p.String(), func(t *testing.T) {
-			r, m := (&rig{t: t, secondLevel: i%2 == 1}).start(), newMeter(1, p, 12)
+			r, m := newRig(t), newMeter(1, p, 12)
 			r.offer(r.heard(m, 10, 0))
 			r.offer(r.heard(m, 11, 0))
 			r.run(timing.HoldAtMost)

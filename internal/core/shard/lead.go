@@ -27,7 +27,7 @@ func NewLeader(s *State, appliedAt, now time.Duration, settings leader.Settings)
 		Dormant:     func(r table.Row) bool { return s.dormant.Has(r) },
 		ErasedSince: func(eui uint64, clock time.Duration) bool { return s.erased.HasSince(eui, clock) },
 		Archived:    func() uint64 { return s.tombstones.Batches },
-		EpochAt:     func(since time.Duration) record.Epoch { return ifEpochs(&s.parts, s.erased.Epochs().At(since)) },
+		EpochAt:     func(since time.Duration) record.Epoch { return s.erased.Epochs().At(since) },
 		ForkBase:    func() uint64 { return s.readingForks.Last().Base },
 	}
 	retries := retry.Limits{MostGathered: s.limits.MostGathered, MostResolved: s.limits.MostResolved, MostFarFrames: s.limits.MostFarFrames, FarWraps: s.limits.FarWraps}

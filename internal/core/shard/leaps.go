@@ -3,7 +3,6 @@ package shard
 import (
 	"time"
 
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/table"
@@ -13,17 +12,15 @@ import (
 // last only because a leader renews them, and none has run while the machines were suspended. So their addresses are owed a try first.
 func holdThroughLeap(p *parts, before time.Duration) {
 	const leap = 6 * time.Hour
-	if p.clock-before >= leap && p.level.Has(levels.LeapsAwaitRenewal) {
+	if p.clock-before >= leap {
 		oweRenewals(p, before)
 	}
 }
 
 // holdWhileShut follows a loss or a restore. The shard then tries and renews no kept frame until the operator opens it, which may take days.
 func holdWhileShut(p *parts) {
-	if p.level.Has(levels.ShutShardsHold) {
-		kept.OweDueTries(p.kept, p.clock)
-		oweRenewals(p, p.clock)
-	}
+	kept.OweDueTries(p.kept, p.clock)
+	oweRenewals(p, p.clock)
 }
 
 // oweRenewals includes disabled devices, whose frames with guessed times wait for the operator too.

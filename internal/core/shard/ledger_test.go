@@ -199,21 +199,6 @@ func TestTheWorstServedHaveTheRescuesOfTheirLastCounters(t *testing.T) {
 	})
 }
 
-func TestTheLedgersBeginWithWhatTheThirdLevelNoted(t *testing.T) {
-	r, m := (&rig{t: t, thirdLevel: true}).start(), newMeter(1, frame.Strong, 0)
-	r.put(m)
-	r.bring(m, 10, 1, 100)
-	r.rebuild(m, 150, 1, 100)
-	r.wait(timing.Hold)
-	r.thirdLevel = false
-	r.elect()
-	r.bring(m, 8, 1, 100)
-	r.expectTally(3, 1, 140)
-	if worst := Worst(r.state); worst[0].Recovered != 1 {
-		t.Errorf("the worst served are %v", worst)
-	}
-}
-
 func TestTheWorstServedOfALargeShardAreFoundInOneRound(t *testing.T) {
 	r := newRig(t)
 	put := new(control.Put)

@@ -2,14 +2,24 @@ package shard
 
 import (
 	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/store/numbering"
+	"fernmoor.example/reweave/internal/store/tablefile"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 func TestOnlyAFinalUpgradeChangesTheVersionsThatAreStored(t *testing.T) {
-	r := newSecondLevelRig(t)
+	r := (&rig{t: t, upTo: levels.Sixth}).start()
 	r.put(newMeter(1, frame.Lean, 0))
 	want := func(entry, image byte) {
 		t.Helper()
@@ -17,32 +27,57 @@ func TestOnlyAFinalUpgradeChangesTheVersionsThatAreStored(t *testing.T) {
 			t.Errorf("an entry and an image have the versions %v, want %d and %d", got, entry, image)
 		}
 	}
-	want(3, 5)
-	r.leader.Raise(levels.Third)
+	want(7, 13)
+	r.leader.Raise(levels.Seventh)
 	r.commit() // of a shard that has nothing else to write
-	want(4, 7)
+	want(8, 15)
 	r.elect() // a leader that has yet to hear of it
 	r.put(newMeter(2, frame.Lean, 0))
-	want(4, 7)
-	r.leader.Raise(levels.Fourth)
-	r.commit()
-	want(5, 9)
-	r.elect()
-	r.leader.Raise(levels.Third)
-	r.put(newMeter(3, frame.Lean, 0))
-	want(5, 9)
-	r.leader.Raise(levels.Fifth)
-	r.commit()
-	want(6, 11)
+	want(8, 15)
 	r.checkFollower()
 }
 
+// Such data is sound, so a node must neither apply it by today's rules, nor take it for damage and erase it.
+func TestOlderDataIsRefusedAndChangesNothing(t *testing.T) {
+	asImage := func(s *State, data []byte) error { return s.Read(bytes.NewReader(data)) }
+	for pattern, open := range map[string]func(*State, []byte) error{
+		"drafts/*.entry": (*State).Follow,
+		"drafts/*.image": asImage,
+		"drafts/*.shard": func(s *State, data []byte) error { return asImage(s, data[4:]) },
+		"v2/whole":       asImage,
+		"v2/checkpoint": func(s *State, data []byte) error {
+			return s.Load(bytes.NewReader(data), tablefile.New(vfs.System, "testdata/v2/tables"))
+		},
+		"older/*.log": func(s *State, data []byte) error {
+			log := codec.Cursor{Data: data}
+			first := log.Large()
+			for len(first) == len(entry.Fork(1)) { // which has no level
+				first = log.Large()
+			}
+			return s.Follow(first)
+		},
+	} {
+		names, _ := filepath.Glob(filepath.Join("testdata", pattern))
+		if len(names) == 0 {
+			t.Errorf("there is no %s", pattern)
+		}
+		for _, name := range names {
+			data, _ := os.ReadFile(name)
+			s := New(frame.Default(), nil, nil)
+			empty := imageBytes(t, s)
+			if err := open(s, data); !errors.Is(err, errors.ErrUnsupported) || !errors.Is(err, levels.ErrTooOld) || !bytes.Equal(imageBytes(t, s), empty) {
+				t.Errorf("%s gave %v", name, err)
+			}
+		}
+	}
+}
+
 func TestAShardIsSavedAndLoadedAtEveryLevelAndRaisedFromIt(t *testing.T) {
-	for level := levels.Level(levels.First); level <= levels.Newest; level++ {
-		r := (&rig{t: t, firstLevel: level == levels.First, upTo: level}).start()
+	for level := levels.Level(levels.Oldest); level <= levels.Newest; level++ {
+		r := (&rig{t: t, upTo: level}).start()
 		r.put(newMeter(1, frame.Lean, 0))
 		for _, want := range []levels.Level{level, levels.Newest} {
-			r.firstLevel, r.upTo = want == levels.First, want
+			r.upTo = want
 			r.elect()
 			saved := imageBytes(t, r.state)
 			loaded := New(frame.Default(), nil, nil)
@@ -67,5 +102,22 @@ func TestAnUnknownLevelIsNeitherTakenUpNorSaved(t *testing.T) {
 			}()
 			attempt(New(frame.Default(), nil, nil))
 		})
+	}
+}
+
+// Release 0.7 gave a shard no level before its first entry, and began the hold for a fork only then. The image is what it had after that entry.
+func TestAShardThatBeginsWithForksIsAsTheLastReleaseHasIt(t *testing.T) {
+	r := &rig{t: t}
+	for name, forks := range map[string]uint64{"once": 1, "twice": 2} {
+		s := New(frame.Default(), nil, nil)
+		for era := range forks {
+			r.must(s.Follow(entry.Fork(numbering.Base(era+1, 7))))
+		}
+		w := s.log.NewWriter(entry.UsualBytes)
+		w.Command(control.Encode(&control.Command{Op: &control.Command_Ends{}}))
+		r.must(s.Follow(w.Flush(levels.Sixth, time.Second)))
+		if want, err := os.ReadFile("testdata/forked/" + name); !bytes.Equal(imageBytes(t, s), want) {
+			t.Errorf("after it has forked %s, its image differs: %v", name, err)
+		}
 	}
 }

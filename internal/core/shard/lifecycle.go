@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
@@ -33,11 +32,6 @@ func (l *lifecycle) supersede(refs []*control.SessionRef) *control.Result {
 		if !ok {
 			continue
 		}
-		if !l.level.Has(levels.LongGrace) {
-			l.accounts.Schedule.StopExpecting(r, l.nowMs)
-			legacy{l.parts}.supersede(r)
-			continue
-		}
 		l.accounts.Schedule.Hearings().Bequeath(r, l.nowMs)
 		l.accounts.Schedule.Retire(r, min(cmp.Or(ref.ExpectedUntilUnixMs, l.nowMs), l.nowMs), l.nowMs)
 		l.explain(r, ref)
@@ -45,20 +39,17 @@ func (l *lifecycle) supersede(refs []*control.SessionRef) *control.Result {
 			l.sessions.Supersede(r, l.clock)
 			l.accounts.Bequests.Passed(r, ref.Trouble)
 		}
-		sessions.ChillOf(l.sessions).Contest(r, ref.Contested && l.level.Has(levels.ColdSessions))
+		sessions.ChillOf(l.sessions).Contest(r, ref.Contested)
 	}
 	return &control.Result{}
 }
 
 func (l *lifecycle) suspend(refs []*control.SessionRef) *control.Result {
 	for _, ref := range refs {
-		switch r, ok := l.sessions.LookUp(ref); {
-		case ok && l.level.Has(levels.DoubtedKeys):
+		if r, ok := l.sessions.LookUp(ref); ok {
 			l.sessions.Doubts().Suspend(r, ref.AppSKeyFingerprint)
-			sessions.SuccessionOf(l.sessions).NoteSuspension(r, doubtMs(l))
-			l.dormant.Suspend(r, ref.AppSKeyFingerprint, doubtMs(l))
-		case ok:
-			legacy{l.parts}.suspend(r)
+			sessions.SuccessionOf(l.sessions).NoteSuspension(r, l.nowMs)
+			l.dormant.Suspend(r, ref.AppSKeyFingerprint, l.nowMs)
 		}
 	}
 	return &control.Result{}
@@ -72,12 +63,10 @@ func (l *lifecycle) end(refs *control.SessionRefs) *control.Result {
 	for _, ref := range refs.GetRefs() {
 		switch r, ok := l.sessions.LookUp(ref); {
 		case !ok:
-		case !l.level.Has(levels.DormantKeys):
-			e.endFor(r, sessions.KeepEnded)
 		case refs.KeepSettings:
 			e.disableAsOf(r, refs.AtUnixMs, ref.ExpectedUntilUnixMs)
-			l.dormant.Compare(l.sessions, r, ref.AppSKeyFingerprint, doubtMs(l))
-		case refs.AtUnixMs != 0 && l.level.Has(levels.ColdSessions):
+			l.dormant.Compare(l.sessions, r, ref.AppSKeyFingerprint, l.nowMs)
+		case refs.AtUnixMs != 0:
 			e.removeAsOf(r, refs.AtUnixMs)
 		default:
 			e.remove(r)
@@ -111,7 +100,7 @@ func (e *ending) disable(r table.Row) {
 		sessions.ChillOf(e.sessions).SetLapse(r, lapse)
 		return
 	}
-	if m := e.sessions.At(r); m.Live() && !m.Is(record.KeyConflict) && e.level.Has(levels.ColdSessions) {
+	if m := e.sessions.At(r); m.Live() && !m.Is(record.KeyConflict) {
 		chill{e.lifecycle}.saveDisabled(r, e.dormant.Has(r))
 	}
 	e.accounts.Schedule.Hearings().KeepLastReading(r, e.nowMs)
@@ -135,7 +124,7 @@ func (e *ending) disable(r table.Row) {
 func (e *ending) disableAsOf(r table.Row, backupMs, atServerMs int64) {
 	m := e.sessions.At(r)
 	_, lapsed := e.sessions.Lapses()[r]
-	if backupMs == 0 || !e.level.Has(levels.WitnessedFrames) || !m.Live() || lapsed || m.Is(record.KeyConflict) || e.dormant.Has(r) || sessions.RecoveryOf(e.sessions).Reimports().Has(r) {
+	if backupMs == 0 || !m.Live() || lapsed || m.Is(record.KeyConflict) || e.dormant.Has(r) || sessions.RecoveryOf(e.sessions).Reimports().Has(r) {
 		e.disable(r)
 		return
 	}
@@ -181,20 +170,8 @@ func (e *ending) endFor(r table.Row, keepRow time.Duration) {
 		e.early[r] = true
 	}
 	fingerprint := sessions.FingerprintOf(e.sessions.At(r))
-	if e.parted = append(e.parted, e.endSession(r, keepRow)...); e.level.Has(levels.DoubtedKeys) {
-		e.sessions.Doubts().Remember(r, fingerprint)
-	}
-}
-
-// endExpired takes the clock of the entry before.
-func (l *lifecycle) endExpired(since time.Duration) {
-	if l.level.Has(levels.ColdSessions) {
-		chill{l}.freezeExpired(since)
-		return
-	}
-	for r, _, ok := l.sessions.NextExpired(l.clock, l.level.Has(levels.LongGrace)); ok; r, _, ok = l.sessions.NextExpired(l.clock, l.level.Has(levels.LongGrace)) {
-		l.endSession(r, sessions.KeepEnded)
-	}
+	e.parted = append(e.parted, e.endSession(r, keepRow)...)
+	e.sessions.Doubts().Remember(r, fingerprint)
 }
 
 // twinRows are a session that has just ended, and one that had a key conflict with it.
@@ -204,37 +181,24 @@ type twinRows struct{ ended, other table.Row }
 func (l *lifecycle) handOver(ended table.Row) {
 	if l.stillClaims(ended) {
 		l.dormant.Drop(ended)
-		if sessions.SetClaim(l.sessions, ended, l.clock); l.level.Has(levels.DatedErasures) {
-			sessions.DateHandover(l.sessions, ended, l.sentMs)
-		}
+		sessions.SetClaim(l.sessions, ended, l.clock)
+		sessions.DateHandover(l.sessions, ended, l.sentMs)
 		l.erased = l.erased.HandedOver(l.clock, l.kept.Floor(), l.kept.End())
 	}
 }
 
 func (l *lifecycle) endSession(r table.Row, keepRow time.Duration) (parted []twinRows) {
-	if l.level.Has(levels.Ledgers) { // its meter may return, and its backlog with it
-		l.accounts.Schedule.Retire(r, l.nowMs, l.nowMs)
-	} else {
-		l.accounts.Schedule.StopExpecting(r, l.nowMs)
-	}
-	switch {
-	case l.sessions.At(r).Is(record.Ended):
+	l.accounts.Schedule.Retire(r, l.nowMs, l.nowMs) // its meter may return, and its backlog with it
+	if l.sessions.At(r).Is(record.Ended) {
 		return nil
-	case l.level == levels.First:
-		legacy{l.parts}.end(r)
-	default:
-		for _, other := range l.sessions.EndSession(r, l.clock+keepRow) { // which may now deliver
-			l.join(other, r)
-			l.sessionChanged(other)
-			parted = append(parted, twinRows{r, other})
-		}
-		if l.level.Has(levels.ColdSessions) {
-			chill{l}.afterEnd(r, parted)
-		}
 	}
-	if l.level.Has(levels.WholeErasures) {
-		sessions.SetClaim(l.sessions, r, sessions.StillClaimed)
+	for _, other := range l.sessions.EndSession(r, l.clock+keepRow) { // which may now deliver
+		l.join(other, r)
+		l.sessionChanged(other)
+		parted = append(parted, twinRows{r, other})
 	}
+	chill{l}.afterEnd(r, parted)
+	sessions.SetClaim(l.sessions, r, sessions.StillClaimed)
 	memory{l.parts}.forget(r)
 	l.accounts.Bequests.Forget(r)
 	l.garbled.Forget(l.sessions.At(r).ID())
@@ -249,8 +213,8 @@ func (l *lifecycle) freeRows(work *control.Rows) *control.Result {
 		if int64(r) >= int64(l.sessions.Rows()) || !sessions.MayBeFreed(l.sessions.At(r), l.clock+time.Duration(work.Early)) || needed(l.sessions.At(r).EUI()) {
 			continue
 		}
-		if !l.level.Has(levels.KeptUntilDelivered) || l.counters.OpenToKeptBelow(r) == 0 { // a tombstone would close those
-			sessionRows{l.parts}.free(r, l.level.Has(levels.ColdSessions) && !l.stillClaims(r))
+		if l.counters.OpenToKeptBelow(r) == 0 { // a tombstone would close those
+			sessionRows{l.parts}.free(r, !l.stillClaims(r))
 		}
 	}
 	for _, from := range work.GetMoves() {
@@ -275,10 +239,8 @@ func (l *lifecycle) describe(refs []*control.SessionRef, archived *sessions.Tomb
 			m := l.sessions.At(r)
 			info := l.sessions.Info(m)
 			info.NoAppSKey = record.LacksAppSKey(m)
-			info.AppSKeyFingerprint = sessions.FingerprintOf(m) // it costs an AES key schedule, so pages of sessions have none
-			if l.level.Has(levels.LongGrace) {
-				info.LastDay, info.StillHeard = uint32(m.LastDay()), m.ReadingsWhileReplaced() > 1 // one may be the last before a join
-			}
+			info.AppSKeyFingerprint = sessions.FingerprintOf(m)                                // it costs an AES key schedule, so pages of sessions have none
+			info.LastDay, info.StillHeard = uint32(m.LastDay()), m.ReadingsWhileReplaced() > 1 // one may be the last before a join
 			chill{l}.describeThawed(r, info)
 			info.FirstExpectedFcnt = l.accounts.Horizon(r)
 			l.accounts.Schedule.DescribeSilence(r, l.nowMs, info)
@@ -295,9 +257,8 @@ func (l *lifecycle) describe(refs []*control.SessionRef, archived *sessions.Tomb
 			if (lateErasure{l.parts}).hasResumed(r) {
 				result.Resumed = append(result.Resumed, m.EUI())
 			}
-			if result.Sessions = append(result.Sessions, info); l.level.Has(levels.InheritedTraces) {
-				result.Traces = append(result.Traces, memory{l.parts}.bequest(r))
-			}
+			result.Sessions = append(result.Sessions, info)
+			result.Traces = append(result.Traces, memory{l.parts}.bequest(r))
 		} else if l.tombstones.Has(ref) || archived.Has(ref) {
 			result.Refs = append(result.Refs, ref)
 		}

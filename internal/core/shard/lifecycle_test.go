@@ -30,17 +30,6 @@ func TestAReplacedSessionLastsWhileItIsHeard(t *testing.T) {
 	r.checkFollower()
 }
 
-func TestASessionThatWasReplacedBeforeTheUpgradeGetsTheLongerGrace(t *testing.T) {
-	r, m := (&rig{t: t, thirdLevel: true}).start(), newMeter(1, frame.Lean, 0)
-	r.put(m)
-	r.execute(m.replacement())
-	r.thirdLevel = false
-	r.elect()
-	r.wait(6 * day)
-	r.offer(r.heard(m, 0, 0))
-	r.wantCounters(m, 0)
-}
-
 func TestARemovedMetersUnusedCountersStayOpenForAWeekUnlessItIsErased(t *testing.T) {
 	for _, erased := range []bool{false, true} {
 		r, m := newRig(t), newMeter(1, frame.Lean, 0)

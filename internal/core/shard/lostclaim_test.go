@@ -8,7 +8,6 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/store/numbering"
 )
 
@@ -41,18 +40,16 @@ func resumeAt(name string, holder, handled uint64) *control.Command {
 }
 
 func TestAConfirmationAfterALostClaimCoversNoEarlierHoldersReadings(t *testing.T) {
-	for thirdLevel, want := range map[bool]string{false: "OK at 4, doubts 0-2", true: "OK at 4"} {
-		r := (&rig{t: t, thirdLevel: thirdLevel}).start()
-		holder := r.beforeLostClaim()
-		r.applyEntry(r.leader.Fork(numbering.Base(1, 7)))
-		for range 2 {
-			if got := r.standing(&control.Command{Op: &control.Command_Confirm{Confirm: &control.Position{Name: "c", Offset: 4, Began: new(uint64(2))}}}); got != want {
-				t.Errorf("got %q, want %q", got, want)
-			}
+	r, want := newRig(t), "OK at 4, doubts 0-2"
+	holder := r.beforeLostClaim()
+	r.applyEntry(r.leader.Fork(numbering.Base(1, 7)))
+	for range 2 {
+		if got := r.standing(&control.Command{Op: &control.Command_Confirm{Confirm: &control.Position{Name: "c", Offset: 4, Began: new(uint64(2))}}}); got != want {
+			t.Errorf("got %q, want %q", got, want)
 		}
-		if got := r.standing(resumeAt("c", holder, 4)); !thirdLevel && got != want {
-			t.Errorf("the holder resumed with %q", got)
-		}
+	}
+	if got := r.standing(resumeAt("c", holder, 4)); got != want {
+		t.Errorf("the holder resumed with %q", got)
 	}
 }
 
@@ -73,14 +70,12 @@ func (r *rig) releaseAt(holder, from uint64) string {
 
 // A holder that has finished a sealed shard never resumes there, so its release is the first that the shard hears of it.
 func TestAHolderStopsCleanlyThoughASealedShardLostItsClaim(t *testing.T) {
-	for thirdLevel, want := range map[bool]string{false: "OK, sent 5, OK at 5, doubts 0-5", true: "Aborted, sent 2, OK at 0"} {
-		r := (&rig{t: t, thirdLevel: thirdLevel}).start()
-		holder := r.beforeLostClaim()
-		r.state.children = []uint32{1, 2}
-		for range 2 {
-			if got := r.releaseAt(holder, 5); got != want {
-				t.Errorf("got %q, want %q", got, want)
-			}
+	r, want := newRig(t), "OK, sent 5, OK at 5, doubts 0-5"
+	holder := r.beforeLostClaim()
+	r.state.children = []uint32{1, 2}
+	for range 2 {
+		if got := r.releaseAt(holder, 5); got != want {
+			t.Errorf("got %q, want %q", got, want)
 		}
 	}
 }
@@ -102,23 +97,21 @@ func TestAHolderWhoseClaimWasLostGivesBackNothingThatAnotherWasSent(t *testing.T
 }
 
 func TestOtherShardsNamesAreAddedOnlyJustAfterALoss(t *testing.T) {
-	for thirdLevel, want := range map[bool]string{false: fmt.Sprint("OK at ", numbering.Base(1, 7)), true: "NotFound at 0"} {
-		r := (&rig{t: t, thirdLevel: thirdLevel}).start()
-		registerWith := func(other string) string {
-			r.standing(&control.Command{Op: &control.Command_Register{Register: "c"}, OtherConsumers: []string{other}})
-			return r.standing(&control.Command{Op: &control.Command_GetConsumer{GetConsumer: other}})
-		}
-		before := registerWith("before")
-		r.applyEntry(r.leader.Fork(numbering.Base(1, 7)))
-		lost := registerWith("lost")
-		r.beforeLostClaim()
-		for _, name := range []string{"c", "lost"} {
-			r.state.consumers.Confirm(&control.Position{Name: name, Offset: 1})
-		}
-		r.endHold()
-		if late := registerWith("late"); lost != want || before != "NotFound at 0" || late != before {
-			t.Errorf("got %q before the loss, %q just after it, and %q later", before, lost, late)
-		}
+	r, want := newRig(t), fmt.Sprint("OK at ", numbering.Base(1, 7))
+	registerWith := func(other string) string {
+		r.standing(&control.Command{Op: &control.Command_Register{Register: "c"}, OtherConsumers: []string{other}})
+		return r.standing(&control.Command{Op: &control.Command_GetConsumer{GetConsumer: other}})
+	}
+	before := registerWith("before")
+	r.applyEntry(r.leader.Fork(numbering.Base(1, 7)))
+	lost := registerWith("lost")
+	r.beforeLostClaim()
+	for _, name := range []string{"c", "lost"} {
+		r.state.consumers.Confirm(&control.Position{Name: name, Offset: 1})
+	}
+	r.endHold()
+	if late := registerWith("late"); lost != want || before != "NotFound at 0" || late != before {
+		t.Errorf("got %q before the loss, %q just after it, and %q later", before, lost, late)
 	}
 }
 
@@ -137,15 +130,13 @@ func TestANameThatEveryShardHasLostMissesNoLaterReadingUntold(t *testing.T) {
 }
 
 func TestALossHoldsTheEarlierReadingsThatWereUnconfirmedToo(t *testing.T) {
-	for level, want := range map[levels.Level]uint64{levels.Fourth: 0, levels.Fifth: 5} {
-		r := (&rig{t: t, upTo: level}).start()
-		r.beforeLostClaim()
-		r.applyEntry(r.leader.Fork(numbering.Base(1, 7)))
-		r.state.consumers.Confirm(&control.Position{Name: "c", Offset: 5})
-		r.standing(&control.Command{Op: &control.Command_Register{Register: "lost"}, UnlessMissed: true})
-		if got := r.state.consumers.Get("lost"); got.Sent != 5 || got.Sent-got.Confirmed != want {
-			t.Errorf("at level %d the name stands at %v", level, got)
-		}
+	r := newRig(t)
+	r.beforeLostClaim()
+	r.applyEntry(r.leader.Fork(numbering.Base(1, 7)))
+	r.state.consumers.Confirm(&control.Position{Name: "c", Offset: 5})
+	r.standing(&control.Command{Op: &control.Command_Register{Register: "lost"}, UnlessMissed: true})
+	if got := r.state.consumers.Get("lost"); got.Sent != 5 || got.Confirmed != 0 {
+		t.Errorf("the name stands at %v", got)
 	}
 }
 

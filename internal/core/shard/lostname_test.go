@@ -44,15 +44,6 @@ func TestReadingsAreHeldForTheNamesThatALossMayHaveTaken(t *testing.T) {
 	}
 }
 
-func TestNoReadingIsHeldBeforeTheFourthLevel(t *testing.T) {
-	r := (&rig{t: t, thirdLevel: true}).start()
-	r.applyEntry(r.leader.Fork(numbering.Base(1, 7)))
-	r.beforeLostClaim()
-	if r.state.consumers.Confirm(&control.Position{Name: "c", Offset: 5}); r.state.Needed() != 5 {
-		t.Errorf("readings are needed from %d", r.state.Needed())
-	}
-}
-
 func TestARestoredShardThatWasSplitHoldsItsReadingsToo(t *testing.T) {
 	for _, ended := range []bool{false, true} {
 		r, m := newRig(t), newMeter(1, frame.Lean, 0)

@@ -8,7 +8,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
@@ -34,32 +33,29 @@ func (r *rig) repairs(request *control.Candidates) (found bool) {
 	return found
 }
 
-func TestAPlainFrameIsRepairedOnceTheUpgradeIsFinal(t *testing.T) {
-	for level, final := range map[levels.Level]bool{levels.Fourth: false, levels.Newest: true} {
-		r, m := (&rig{t: t, upTo: level}).start(), newMeter(1, frame.Plain, 0)
-		r.put(m)
-		r.offer(r.heard(m, 0, 0))
-		heard := damaged(r.heard(m, 1, 0))
-		r.offer(heard)
-		r.repairs(r.proposal(m, 1, 5)) // takes the counter's test
-		before := r.leader.Budget.Totals().PlainFailedTrials
-		if r.repairs(r.proposal(m, 1, 9, 0, 8)) != final {
-			t.Fatalf("at level %d, the readings are %v", level, r.delivered())
-		}
-		if r.run(2 * timing.Hold); final {
-			got, verdict := r.delivered()[1], r.verdictOf(heard)
-			if !got.Recovered || !bytes.Equal(got.PhyPayload, r.heard(m, 1, 0).Frame) || got.Profile != api.Profile_PROFILE_PLAIN || verdict.Outcome != api.Outcome_OUTCOME_RECOVERED {
-				t.Errorf("the reading is %v, and the verdict %v", got, verdict)
-			}
-			if paid := r.leader.Budget.Totals().PlainFailedTrials - before; paid != 1 {
-				t.Errorf("one wrong body before the match and one after it cost %d trials", paid)
-			}
-			if !r.repairs(r.proposal(m, 1, 7, 0)) || len(r.delivered()) != 2 || r.leader.Budget.Totals().PlainFailedTrials != before+1 {
-				t.Errorf("repairing it again gave %v, after %+v", r.delivered(), r.leader.Budget.Totals())
-			}
-		}
-		r.checkFollower()
+func TestAPlainFrameIsRepaired(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Plain, 0)
+	r.put(m)
+	r.offer(r.heard(m, 0, 0))
+	heard := damaged(r.heard(m, 1, 0))
+	r.offer(heard)
+	r.repairs(r.proposal(m, 1, 5)) // takes the counter's test
+	before := r.leader.Budget.Totals().PlainFailedTrials
+	if !r.repairs(r.proposal(m, 1, 9, 0, 8)) {
+		t.Fatalf("the readings are %v", r.delivered())
 	}
+	r.run(2 * timing.Hold)
+	got, verdict := r.delivered()[1], r.verdictOf(heard)
+	if !got.Recovered || !bytes.Equal(got.PhyPayload, r.heard(m, 1, 0).Frame) || got.Profile != api.Profile_PROFILE_PLAIN || verdict.Outcome != api.Outcome_OUTCOME_RECOVERED {
+		t.Errorf("the reading is %v, and the verdict %v", got, verdict)
+	}
+	if paid := r.leader.Budget.Totals().PlainFailedTrials - before; paid != 1 {
+		t.Errorf("one wrong body before the match and one after it cost %d trials", paid)
+	}
+	if !r.repairs(r.proposal(m, 1, 7, 0)) || len(r.delivered()) != 2 || r.leader.Budget.Totals().PlainFailedTrials != before+1 {
+		t.Errorf("repairing it again gave %v, after %+v", r.delivered(), r.leader.Budget.Totals())
+	}
+	r.checkFollower()
 }
 
 func TestNoElectionRefillsRepairsBucketAndNoCleanFrameWaitsForIt(t *testing.T) {

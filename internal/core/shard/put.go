@@ -5,7 +5,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -67,10 +66,6 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 	for i, m := range put.Meters {
 		table.WarmAhead(l.sessions.Table(), put.Meters, i, func(m *api.Meter) uint64 { return uint64(m.DevAddr) })
 		p := meterOf(l, put, i, archived)
-		if l.level == levels.First {
-			legacy{l.parts}.put(m, &p.past, p.keep)
-			continue
-		}
 		if p.mended {
 			mended = append(mended, p.row)
 		}
@@ -100,7 +95,7 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 
 func (l *lifecycle) inheritTroubles(put *control.Put) {
 	for i, t := range put.Troubles[:min(len(put.Troubles), len(put.Meters))] {
-		if t.GetCounters() == 0 || !l.level.Has(levels.InheritedTrouble) {
+		if t.GetCounters() == 0 {
 			continue
 		}
 		if r, stored := l.sessions.RowOf(record.OriginOfMeter(put.Meters[i])); stored && sessions.IsCurrent(l.sessions.At(r)) {
@@ -115,9 +110,7 @@ func (l *lifecycle) noteAge(p *putMeter) {
 	switch m, first := p.Meter, p.InUse && !p.replaces; {
 	case p.isNew():
 		l.lastNew = p.Session
-	case !l.level.Has(levels.Ledgers) || !p.live || l.lastNew != p.Session || l.sessions.At(p.row).Next() > 0:
-	case first && !l.level.Has(levels.ProvedVerdicts):
-		legacy{l.parts}.noteAge(p.row, m.NextFcnt)
+	case !p.live || l.lastNew != p.Session || l.sessions.At(p.row).Next() > 0:
 	case first && p.silence == nil && p.arrears == nil:
 		l.accounts.Ledgers.SetHorizon(p.row, m.NextFcnt)
 	default:
@@ -127,8 +120,6 @@ func (l *lifecycle) noteAge(p *putMeter) {
 
 func (l *lifecycle) isCrowdedOut(p *past, oneIn int) bool {
 	switch onReturn := verify.MostVouchedFor(oneIn); {
-	case !l.level.Has(levels.SmallCrowds):
-		return p.isNew() && sessions.CrowdedOut(l.sessions, p.Origin, sessions.LargestCrowd, sessions.Most)
 	case p.isNew():
 		return sessions.CrowdedOut(l.sessions, p.Origin, verify.MostAtOneAddress(oneIn), onReturn)
 	default:
@@ -148,15 +139,15 @@ func (l *lifecycle) putOne(p *putMeter, room sessions.Correction, result *contro
 		return false
 	}
 	// Only a handover closes a new session's lower counters, whose frames stations may still hold.
-	r, handedOver := p.row, p.isNew() && (m.Handover || !l.level.Has(levels.OpenFirstImports))
+	r, handedOver := p.row, p.isNew() && m.Handover
 	if !p.stored {
 		var next uint32 // one that is not new goes on from its past, as the same meter would
 		if handedOver {
 			next = m.NextFcnt
 		}
-		if r = (sessionRows{l.parts}).add(p.Origin, next, m.Profile != api.Profile_PROFILE_PLAIN); p.isNew() && !handedOver {
+		if r = (sessionRows{l.parts}).add(p.Origin, next); p.isNew() && !handedOver {
 			l.accounts.Ledgers.SetHorizon(r, m.NextFcnt)
-		} else if handedOver && l.level.Has(levels.Corrections) {
+		} else if handedOver {
 			counters.NoteHandover(l.counters, r)
 		}
 	}
@@ -173,7 +164,7 @@ func (l *lifecycle) putOne(p *putMeter, room sessions.Correction, result *contro
 	if p.awaitsArrears {
 		l.accounts.Schedule.Arrears().Await(r, l.nowMs)
 	}
-	retyped := p.mended && !keep.Type && l.sessions.TypeOf(was) != m.GetType() && l.level.Has(levels.Arrears)
+	retyped := p.mended && !keep.Type && l.sessions.TypeOf(was) != m.GetType()
 	if retyped || p.live && !keep.Interval && l.sessions.IntervalMs(was) != 1000*int64(m.GetIntervalS()) {
 		l.accounts.Schedule.Arrears().SetAside(r, l.nowMs)
 	}
@@ -209,11 +200,7 @@ func (l *lifecycle) putOne(p *putMeter, room sessions.Correction, result *contro
 		l.sessions.NoteTwin(r)
 	}
 	if handedOver && l.kept.Counts().Waiting > 0 {
-		if l.level.Has(levels.KeptUntilDelivered) {
-			l.counters.OpenToKept(r, l.kept.End(), l.clock+kept.AtMost)
-		} else {
-			legacy{l.parts}.openToKept(r)
-		}
+		l.counters.OpenToKept(r, l.kept.End(), l.clock+kept.AtMost)
 	}
 	return true
 }
@@ -227,11 +214,8 @@ func (l *lifecycle) joinPast(r table.Row, m *api.Meter, p *past) {
 		l.join(r, other)
 		l.handOver(other)
 	}
-	if !l.level.Has(levels.OpenCountersStay) {
-		legacy{l.parts}.closeBelow(r, p)
-	}
 	for _, t := range []sessions.Tombstone{p.archived, p.recent} {
-		if t != nil && !hasCounters && l.level.Has(levels.OpenCountersStay) {
+		if t != nil && !hasCounters {
 			l.counters.CloseBelow(r, t.Next(), t.LastUsed(), l.clock)
 		}
 	}
@@ -241,11 +225,7 @@ func (l *lifecycle) joinPast(r table.Row, m *api.Meter, p *past) {
 }
 
 func (p *parts) join(r, other table.Row) {
-	if p.level.Has(levels.OpenCountersStay) {
-		p.accounts.Join(r, other, func() { p.counters.Join(r, other, p.kept.End(), p.clock) })
-	} else {
-		legacy{p}.join(r, other)
-	}
+	p.accounts.Join(r, other, func() { p.counters.Join(r, other, p.kept.End(), p.clock) })
 }
 
 // start makes a session live and current, with a meter's keys, counter and settings.
@@ -256,11 +236,9 @@ func (l *lifecycle) start(r table.Row, m *api.Meter, kind uint16, keepHeader boo
 		l.accounts.Bequests.Forget(r)
 	}
 	revived := l.sessions.Start(r, m, kind, keepHeader)
-	if l.level.Has(levels.FrameVersions) {
-		sessions.ExpectVersion(l.sessions, r, m)
-		sessions.NoteRekeying(l.sessions, r, was[:])
-	}
-	if m.Pending && l.level.Has(levels.PendingSettings) {
+	sessions.ExpectVersion(l.sessions, r, m)
+	sessions.NoteRekeying(l.sessions, r, was[:])
+	if m.Pending {
 		proved.AwaitRest(l.sessions, r)
 	}
 	l.counters.Register(r, m.CounterUnknown, revived, l.clock)
@@ -290,23 +268,22 @@ func (l *lifecycle) configure(changes []*control.SettingsChange) *control.Result
 			continue
 		}
 		keep, proved := sessions.Keeps{Header: !c.Header, Type: !c.Type, Length: !c.Length, Interval: !c.Interval}, sessions.ProvedOf(l.sessions, r)
-		asPut := c.AsPut && l.level.Has(levels.KeylessSettings)
 		kind, ok := room.KindFor(l.sessions, l.sessions.At(r), c.Settings, keep)
-		if ok && !asPut && !proved.Outlast(l.sessions, r, c.Settings, kind, keep.Header) {
+		if ok && !c.AsPut && !proved.Outlast(l.sessions, r, c.Settings, kind, keep.Header) {
 			keep.Header, keep.Length = true, true
 			kind, ok = room.KindFor(l.sessions, l.sessions.At(r), c.Settings, keep)
 		}
 		if !ok {
 			return sessions.ErrTooManyKinds
 		}
-		if c.Interval && !asPut {
+		if c.Interval && !c.AsPut {
 			l.accounts.Schedule.Arrears().Await(r, l.nowMs)
 		}
 		if c.Interval {
 			l.accounts.Schedule.Arrears().SetAside(r, l.nowMs)
 		}
 		l.sessions.Configure(r, c.Settings, kind, keep.Header)
-		if asPut {
+		if c.AsPut {
 			sessions.ExpectVersion(l.sessions, r, c.Settings)
 			l.accounts.Schedule.Expect(r, l.nowMs, false)
 		} else {
@@ -320,11 +297,6 @@ func (l *lifecycle) configure(changes []*control.SettingsChange) *control.Result
 // sessionChanged has the kept frames at a session's address tried again.
 func (p *parts) sessionChanged(r table.Row) {
 	due := kept.Due(p.sessions.At(r).Addr()) | kept.Changed | kept.Put
-	if p.level.Has(levels.KeptTimes) {
-		due = due.OwedFrom(p.clock)
-	}
-	p.kept.SessionChanged(due)
-	if p.level.Has(levels.SecondPass) {
-		p.passes.NoteKeys(due.Addr().NwkAddr())
-	}
+	p.kept.SessionChanged(due.OwedFrom(p.clock))
+	p.passes.NoteKeys(due.Addr().NwkAddr())
 }

@@ -5,7 +5,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 )
@@ -42,16 +41,13 @@ func meterOf(l *lifecycle, put *control.Put, i int, archived *sessions.Tombstone
 			Header: besideMeter(put.KeepSettings, i), Type: besideMeter(put.KeepType, i), Length: besideMeter(put.KeepLength, i), Interval: !besideMeter(put.SetInterval, i),
 		}
 	}
-	if p.live && p.KeepAppSKey && !l.sessions.At(p.row).Suspended() && l.level.Has(levels.Corrections) {
+	if p.live && p.KeepAppSKey && !l.sessions.At(p.row).Suspended() {
 		p.Meter = proto.CloneOf(p.Meter)
 		p.AppSKey = new(l.sessions.At(p.row).AppSKey())[:]
 	}
-	p.keep.Interval = p.keep.Interval || !l.level.Has(levels.Intervals)
-	if l.level.Has(levels.Ledgers) {
-		p.mended = besideMeter(put.Mends, i) && p.live && (l.sessions.At(p.row).Is(record.Superseded) || l.restarted[p.row])
-		if silence := besideMeter(put.Silences, i); silence.GetHeritable() {
-			p.silence = silence
-		}
+	p.mended = besideMeter(put.Mends, i) && p.live && (l.sessions.At(p.row).Is(record.Superseded) || l.restarted[p.row])
+	if silence := besideMeter(put.Silences, i); silence.GetHeritable() {
+		p.silence = silence
 	}
 	arrears := besideMeter(put.Arrears, i)
 	if arrears.GetIntervalS() > 0 {
@@ -75,12 +71,12 @@ const (
 
 // admission changes nothing.
 func (p *putMeter) admission(l *lifecycle, oneIn int) admission {
-	switch twin := len(p.liveOthers) > 0 && (!p.InUse || !l.level.Has(levels.StoredTwins)); {
+	switch twin := len(p.liveOthers) > 0 && !p.InUse; {
 	case p.as != control.Put_AS_USUAL && p.wasSeen(l):
 		return outdated
 	case twin && p.live, p.as == control.Put_AS_DORMANT && p.live:
 		return leftAsItIs
-	case twin, l.level.Has(levels.AddressLimit) && l.isCrowdedOut(&p.past, oneIn):
+	case twin, l.isCrowdedOut(&p.past, oneIn):
 		return refused
 	case p.replaces && (p.recent.IsOf(p.Session) || p.archived.IsOf(p.Session) && !p.stored):
 		return outdated

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/levels"
 )
 
 // chargeFor returns how many of plain's trials something costs.
@@ -37,15 +36,13 @@ func (r *rig) mishearMany(meters uint64) (delivered int) {
 	return delivered
 }
 
-func TestDamagedMICsEmptyNoBucketOnceTheUpgradeIsFinal(t *testing.T) {
+func TestDamagedMICsEmptyNoBucket(t *testing.T) {
 	const meters = 700
-	for level, all := range map[levels.Level]bool{levels.Fourth: false, levels.Newest: true} {
-		r := (&rig{t: t, upTo: level}).start()
-		if delivered := r.mishearMany(meters); all != (delivered == meters) {
-			t.Errorf("at level %d, %d clean copies were delivered at once", level, delivered)
-		}
-		r.checkFollower()
+	r := newRig(t)
+	if delivered := r.mishearMany(meters); delivered != meters {
+		t.Errorf("%d clean copies were delivered at once", delivered)
 	}
+	r.checkFollower()
 }
 
 func TestNoLeaderTestsACounterTwiceOrPaysAgainForAKeptFrame(t *testing.T) {

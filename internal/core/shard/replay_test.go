@@ -1,11 +1,13 @@
 package shard
 
 import (
+	"archive/zip"
 	"bytes"
 	"encoding/binary"
 	"flag"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -19,7 +21,7 @@ import (
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
-// But for ChillInto, this file uses only what the last release has too, so that it can be copied into that release's
+// This file uses only what the last release has too, so that it can be copied into that release's
 // tree. experiments/shardlogs does so, and compares the two on any number of logs.
 
 type hashedFeed struct{ *xxhash.Digest }
@@ -42,9 +44,9 @@ func (unreadArchive) Find(uint64, []uint32, func(archive.Record)) error {
 	panic("an entry read the archive")
 }
 
-// replay applies a log, with checkpoints and restarts on the way. It returns a line for
-// each of the first entries, and then for more and more of them, with a hash of all feeds, images, children, checkpoints and table files so far.
-func replay(t *testing.T, log []byte) (lines []string) {
+// replay applies a log to the state of an image, or else to an empty one, with checkpoints and restarts on the way.
+// It returns a line for each of the first entries, and then for more and more of them, with a hash of all feeds, images, children, checkpoints and table files so far.
+func replay(t *testing.T, start, log []byte) (lines []string) {
 	must := func(err error) {
 		if err != nil {
 			t.Helper()
@@ -60,6 +62,9 @@ func replay(t *testing.T, log []byte) (lines []string) {
 		return s, tablefile.New(vfs.System, dir)
 	}
 	s, tables := fresh()
+	if start != nil {
+		must(s.Read(bytes.NewReader(start)))
+	}
 	for n := 1; len(log) > 0; n++ {
 		for range 1 + n/300*n/300 { // a long log is looked at less and less often
 			if len(log) > 0 {
@@ -102,27 +107,44 @@ func replay(t *testing.T, log []byte) (lines []string) {
 
 var (
 	logsIn     = flag.String("logs", "testdata/logs", "the `directory` of logs to replay")
+	raisedIn   = flag.String("raised", "testdata/raised.zip", "the `archive` of raised shards to go on from")
 	hashesInto = flag.Bool("write-hashes", false, "write each log's hashes, rather than check them")
 )
 
 // Each file NAME.log has entries of released levels, each after its length (4), and NAME.hashes what the release that wrote them made of them.
 func TestLogsOfEarlierLevelsGiveWhatTheirReleaseGave(t *testing.T) {
-	names, _ := filepath.Glob(filepath.Join(*logsIn, "*.log"))
+	replayAll(t, os.DirFS(*logsIn))
+}
+
+// The archive has what release 0.7 made of the logs in testdata/older: each NAME.start is a shard that it has raised to level 6.
+func TestShardsThatWereRaisedToTheOldestLevelGoOnAsTheyDid(t *testing.T) {
+	archive, err := zip.OpenReader(*raisedIn)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { archive.Close() })
+	replayAll(t, archive)
+}
+
+func replayAll(t *testing.T, files fs.FS) {
+	names, _ := fs.Glob(files, "*.log")
 	if len(names) == 0 {
 		t.Fatal("there are no logs")
 	}
 	for _, name := range names {
-		t.Run(filepath.Base(name), func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			log, err := os.ReadFile(name)
+			log, err := fs.ReadFile(files, name)
 			if err != nil {
 				t.Fatal(err)
 			}
-			got, hashes := replay(t, log), strings.TrimSuffix(name, ".log")+".hashes"
+			name = strings.TrimSuffix(name, ".log")
+			start, _ := fs.ReadFile(files, name+".start") // most have none
+			got := replay(t, start, log)
 			if *hashesInto {
-				err = os.WriteFile(hashes, []byte(strings.Join(got, "\n")+"\n"), 0o644)
+				err = os.WriteFile(filepath.Join(*logsIn, name+".hashes"), []byte(strings.Join(got, "\n")+"\n"), 0o644)
 			}
-			stored, readErr := os.ReadFile(hashes)
+			stored, readErr := fs.ReadFile(files, name+".hashes")
 			want := strings.Fields(string(stored))
 			if err != nil || readErr != nil || len(got) != len(want) {
 				t.Fatalf("%d lines, and %d hashes: %v, %v", len(got), len(want), err, readErr)

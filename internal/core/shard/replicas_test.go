@@ -74,15 +74,13 @@ func (w *medley) meter(changed bool) meter {
 	m = newMeter(name[0], oneOf(w, frame.Plain, frame.Lean, frame.Strong), 0)
 	m.session.Addr, m.session.AppSKey = 0x26000001+frame.DevAddr(name[1]), frame.Key{2}
 	m.session.NwkSKey = frame.Key{byte(name[1]), byte(name[2])}
-	if !w.firstLevel {
-		if w.chance(4) {
-			m.session.Profile, m.Profile = frame.Spread, api.Profile_PROFILE_SPREAD
-		}
-		if w.chance(4) {
-			m.OtherFormats = []*api.UplinkFormat{{ReadingBytes: 20, Fport: 7, Confirmed: name[2] == 1}}
-		}
-		m.Type, m.ReadingBytes = new(oneOf(w, "", "gas", "water")), oneOf[uint32](w, 0, 0, 10, 60)
+	if w.chance(4) {
+		m.session.Profile, m.Profile = frame.Spread, api.Profile_PROFILE_SPREAD
 	}
+	if w.chance(4) {
+		m.OtherFormats = []*api.UplinkFormat{{ReadingBytes: 20, Fport: 7, Confirmed: name[2] == 1}}
+	}
+	m.Type, m.ReadingBytes = new(oneOf(w, "", "gas", "water")), oneOf[uint32](w, 0, 0, 10, 60)
 	m.session.Usual.Confirmed = name[2] == 1
 	m.DevAddr, m.NwkSKey, m.AppSKey, m.Confirmed = uint32(m.session.Addr), m.session.NwkSKey[:], m.session.AppSKey[:], name[2] == 1
 	m.NextFcnt, m.CounterUnknown = oneOf(w, 0, w.counters[m.session.NwkSKey]), w.chance(8)
@@ -109,7 +107,7 @@ func (w *medley) command() {
 	case 2:
 		command.Op = &control.Command_Supersede{Supersede: refs}
 	case 3, 4:
-		refs.Refs[0].Pending = w.chance(2) && !w.firstLevel
+		refs.Refs[0].Pending = w.chance(2)
 		command.Op = &control.Command_Enrol{Enrol: refs}
 	case 5:
 		command.Op = &control.Command_Unlist{Unlist: refs}
@@ -167,15 +165,13 @@ func (w *medley) transmit() {
 	next := w.counters[m.session.NwkSKey]
 	fcnt := oneOf(w, next, next, next, next+w.random.Uint32N(20), next+w.random.Uint32N(400), w.random.Uint32N(next+1), next-min(next, 2))
 	w.counters[m.session.NwkSKey] = max(next, fcnt+1)
-	format, lengths := frame.Default(), frame.Lengths(nil)
+	format := frame.Default()
 	if len(m.OtherFormats) > 0 && w.chance(2) {
 		format = frame.FormatOf(20)
 	} else if m.ReadingBytes != 0 {
 		format = frame.FormatOf(int(m.ReadingBytes))
 	}
-	if !w.firstLevel {
-		lengths = frame.Lengths{10, 20, frame.DefaultReadingLen, 60}
-	}
+	lengths := frame.Lengths{10, 20, frame.DefaultReadingLen, 60}
 	data, profile, err := format.Encode(nil, &m.session, frame.Uplink{FCnt: fcnt, Header: m.session.Usual, Payload: readingOf(fcnt, format.ReadingLen())})
 	w.must(err)
 	for range 1 + w.random.IntN(3) {
@@ -190,7 +186,7 @@ func (w *medley) transmit() {
 		if w.chance(20) {
 			report.Frame = report.Frame[:1+w.random.IntN(len(data))]
 		}
-		if !w.firstLevel && w.chance(4) {
+		if w.chance(4) {
 			report.Radio = []byte{8, 1}
 		}
 		stored := record.KindOf(frame.Default(), lengths, report).AppendReport(nil, report, w.random.Uint64N(3), w.now.Milliseconds())
@@ -217,9 +213,6 @@ func (w *medley) apply(count int) {
 		next := pop(&w.unapplied)
 		w.log, w.appliedAt = append(w.log, next), w.now
 		w.applyEntry(next)
-		if w.state.level == levels.First {
-			w.oldOnes = len(w.readings)
-		}
 	}
 }
 
@@ -248,16 +241,8 @@ func (w *medley) step() {
 		w.unapplied = nil
 		w.elect()
 	case n < 94:
-		if w.firstLevel {
-			w.unapplied = nil
-			w.upgrade()
-		} else if w.secondLevel {
-			w.secondLevel, w.thirdLevel = false, w.random.IntN(2) == 0
-			w.leader.Raise(w.newest())
-		} else if w.thirdLevel {
-			w.thirdLevel = false
-			w.leader.Raise(w.newest())
-		}
+		w.upTo = levels.Newest
+		w.leader.Raise(w.upTo)
 	case n < 95:
 		w.sendSnapshot()
 	default:
@@ -333,7 +318,7 @@ func newMedley(t testing.TB, seed uint64) *medley {
 		limits = Limits{UsualGaps: 2, MostGaps: 6, GapsOfOneSession: 3, Digests: 16, LatestDigests: 8, StretchFrames: 2, MostGathered: 8, MostResolved: 3, MostFarFrames: 8, EntryBytes: 300}
 	}
 	w := &medley{
-		rig: (&rig{t: t, limits: limits, firstLevel: seed%3 == 0, secondLevel: seed%3 < 2, thirdLevel: seed%6 == 5, archiveAt: uint32(seed % 2), spare: int(seed / 2 % 2)}).start(), random: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(),
+		rig: (&rig{t: t, limits: limits, upTo: levels.Newest - levels.Level(seed%3%2), archiveAt: uint32(seed % 2), spare: int(seed / 2 % 2)}).start(), random: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(),
 		steady: new(follower).reset(limits), restarted: new(follower).reset(limits),
 		registered: map[[3]uint64]meter{}, counters: map[frame.Key]uint32{}, keys: map[uint64]frame.Key{}, names: 2,
 	}

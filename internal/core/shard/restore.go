@@ -45,27 +45,19 @@ func (d Delivery) WithAppSKey(fingerprint *string) Delivery {
 // backup lacks. Subscriptions may since have been sent all before it, so what they
 // had not confirmed will be in doubt, and is not sent again.
 func (s *State) Reopen() (end uint64) {
-	end = Restoring{s}.Resume()
-	s.consumers.AssumeAllSent()
-	sessions.RecoveryOf(s.sessions).Reimports().Clear()
-	if s.level.Has(levels.LostHistories) {
-		s.consumers.NoteRestore()
-	}
-	if s.sealed() { // a live shard begins its hold as it forks, and a sealed one does so only from the sixth level on
-		s.holdSealed()
-	}
-	return end
-}
-
-// Resume is Reopen for a state after which its cluster did nothing.
-func (s Restoring) Resume() (end uint64) {
-	s.raiseTo(levels.Second)
-	for r := range table.Row(s.sessions.Rows()) { // a backup has no traces
-		if m := s.sessions.At(r); m.Live() && (!m.Profile().IsStandard() || s.level.Has(levels.PlainRepairs)) {
+	for r := range table.Row(s.sessions.Rows()) {
+		if s.sessions.At(r).Live() {
 			s.traces.MakeRoom(r, byte(s.format.ReadingLen()))
 		}
 	}
-	return s.readingForks.Offset(s.totals.Readings())
+	end = s.readingForks.Offset(s.totals.Readings())
+	s.consumers.AssumeAllSent()
+	sessions.RecoveryOf(s.sessions).Reimports().Clear()
+	s.consumers.NoteRestore()
+	if s.sealed() { // a live shard begins its hold as it forks
+		s.holdSealed()
+	}
+	return end
 }
 
 // Restoring is a reopened State, as it is brought in line with the other shards and with consumers' cursors.
@@ -128,9 +120,8 @@ func (d Delivery) by(stores record.Stores) repeats.Witnessed {
 func (s Restoring) meet(d Delivery) (rekeyed bool) {
 	reading := d.by(0)
 	if _, known := s.sessions.RowOf(reading.Origin); !known {
-		if r := (sessionRows{&s.parts}).add(reading.Origin, 0, true); s.level.Has(levels.Corrections) {
-			s.counters.Raise(r, d.FCnt, s.clock) // a repeated handover stops there, even if that counter stays open
-		}
+		r := (sessionRows{&s.parts}).add(reading.Origin, 0)
+		s.counters.Raise(r, d.FCnt, s.clock) // a repeated handover stops there, even if that counter stays open
 	}
 	for r := range s.rowsOf(reading) {
 		corrections{&s.lifecycle}.repeatReopening(r, d.FCnt)
@@ -188,7 +179,7 @@ func (p *parts) closeCounter(r table.Row, fcnt uint32) {
 		p.accounts.BeforeSlide(r, fcnt+1)
 	}
 	p.counters.Close(r, fcnt, p.clock)
-	if l := (&lifecycle{parts: p}); wasOpen && p.level.Has(levels.ColdSessions) && !p.sessions.At(r).Live() && l.stillClaims(r) {
+	if l := (&lifecycle{parts: p}); wasOpen && !p.sessions.At(r).Live() && l.stillClaims(r) {
 		chill{l}.saveCounters(r)
 	}
 }

@@ -13,12 +13,10 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
-	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/retry"
-	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/store/archive"
 )
@@ -52,29 +50,11 @@ type rig struct {
 	limits             Limits
 	archiveAt          uint32
 	spare              int
-	ample              bool          // it keeps any frame, can pay for any trial and sweeps all rows at once, so that no address depends on another
-	firstLevel         bool          // its leaders' entries are turned into those of the first level
-	secondLevel        bool          // its leaders are not told that the upgrade is final
-	thirdLevel         bool          // or only of the one to the third level
-	upTo               levels.Level  // or of the one to this level, if it is set
-	written            *entry.Reader // of the leader's entries, at the first level
+	ample              bool         // it keeps any frame, can pay for any trial and sweeps all rows at once, so that no address depends on another
+	upTo               levels.Level // to which its leaders raise it, if not the newest
 }
 
 func newRig(t rapid.TB) *rig { return (&rig{t: t}).start() }
-
-// newSecondLevelRig is a shard of a cluster whose upgrade is not final.
-func newSecondLevelRig(t rapid.TB) *rig { return (&rig{t: t, secondLevel: true}).start() }
-
-// newFirstLevelRig is a shard whose log the first release wrote.
-func newFirstLevelRig(t rapid.TB) *rig { return (&rig{t: t, firstLevel: true}).start() }
-
-// newest is the level to which a leader raises the shard.
-func (r *rig) newest() levels.Level {
-	if r.thirdLevel {
-		return levels.Third
-	}
-	return cmp.Or(r.upTo, levels.Newest)
-}
 
 func (r *rig) start() *rig {
 	r.archive = archive.New(nil, "")
@@ -117,18 +97,8 @@ func (r *rig) lead() {
 	index := new(retry.Index)
 	r.gather = func(round *retry.Round) { r.must(index.Gather(round, r.kept.read, 0)) }
 	r.carryOut()
-	if r.firstLevel {
-		r.leader.KeptRoom, r.written = 0, entry.NewReader()
-	} else if !r.secondLevel {
-		r.leader.Raise(r.newest())
-		r.commit()
-	}
-}
-
-// upgrade starts a term whose leader writes what this release does.
-func (r *rig) upgrade() {
-	r.firstLevel = false
-	r.elect()
+	r.leader.Raise(cmp.Or(r.upTo, levels.Newest))
+	r.commit()
 }
 
 func imageBytes(t rapid.TB, s *State) []byte {
@@ -163,46 +133,7 @@ func (r *rig) carryOut() {
 func (r *rig) nextEntry() []byte {
 	r.leader.Tick(r.now)
 	r.carryOut()
-	next := r.leader.Flush(r.now)
-	if next == nil || !r.firstLevel {
-		return next
-	}
-	return r.asFirstLevel(next)
-}
-
-// asFirstLevel returns an entry as the first release would have written it.
-func (r *rig) asFirstLevel(compact []byte) []byte {
-	header, err := r.written.Open(compact)
-	r.must(err)
-	plain := codec.AppendWords([]byte{1}, uint64(header.Clock))
-	for {
-		ops, err := r.written.Next()
-		if r.must(err); len(ops) == 0 {
-			return plain
-		}
-		for _, op := range ops {
-			if op.Code == entry.Kept { // it stored no risk, and its images have no place for any
-				continue
-			}
-			op.Reason = knownAtFirst(op.Reason)
-			if at, has := map[entry.Code]int{entry.Judged: len(op.Reports), entry.Resolve: 0}[op.Code]; has {
-				op.Data[at] = byte(knownAtFirst(api.Reason(op.Data[at])))
-			}
-			proof, number := append(le.AppendUint32(le.AppendUint32(nil, uint32(op.Proof.Session)), op.Proof.FCnt), op.Proof.Usual[:]...), le.AppendUint64(nil, op.Number)
-			plain = slices.Concat(plain, []byte{byte(op.Code)}, slices.Concat(map[entry.Code][][]byte{
-				entry.Clean: {proof, op.Reports}, entry.Recovered: {proof, codec.AppendSmall(nil, op.Frame), codec.AppendLarge(nil, op.Reports)},
-				entry.Judged: {op.Data}, entry.Hold: {{byte(op.Reason)}, op.Reports}, entry.Resolve: {number, op.Data}, entry.GiveUp: {number},
-				entry.CleanHeld: {proof, number}, entry.Command: {codec.AppendLarge(nil, op.Data)},
-			}[op.Code]...))
-		}
-	}
-}
-
-func knownAtFirst(reason api.Reason) api.Reason {
-	if int(reason) >= stats.FirstReasons {
-		return api.Reason_REASON_BAD_TAG
-	}
-	return reason
+	return r.leader.Flush(r.now)
 }
 
 // inject commits an entry that no leader wrote, and starts a new term.

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -29,20 +28,17 @@ func (s sessionRows) columns() [3]column {
 }
 
 // add adds a session that has ended, until start revives it.
-func (s sessionRows) add(o record.Origin, next uint32, tagged bool) table.Row {
+func (s sessionRows) add(o record.Origin, next uint32) table.Row {
 	r := s.sessions.Add(o)
 	s.counters.Begin(r, next)
-	if tagged || s.level.Has(levels.PlainRepairs) {
-		s.traces.MakeRoom(r, byte(s.format.ReadingLen()))
-	}
+	s.traces.MakeRoom(r, byte(s.format.ReadingLen()))
 	return r
 }
 
 // free is for a session that has ended. handedOver is as in sessions.Store.Free.
 func (s sessionRows) free(r table.Row, handedOver bool) {
-	if s.level.Has(levels.Corrections) { // its tombstone is for good, and must not keep a counter that only a list has given
-		counters.Lower(s.counters, r, 0, s.clock)
-	}
+	// its tombstone is for good, and must not keep a counter that only a list has given
+	counters.Lower(s.counters, r, 0, s.clock)
 	for _, c := range s.columns() {
 		c.Free(r)
 	}

@@ -160,13 +160,12 @@ func TestWhatAMeterOwes(t *testing.T) {
 	}
 }
 
-func TestNothingIsExpectedOfAPendingSessionOrBeforeTheUpgradeIsFinal(t *testing.T) {
-	for r, pending := range map[*rig]bool{newRig(t): true, newSecondLevelRig(t): false} {
-		m := newMeter(1, frame.Strong, 0)
-		m.Pending = pending
-		r.putEvery(m, time.Hour, newYear)
-		if _, _, got := r.missingAt(newYear.AddDate(0, 0, 1), &api.AccountsRequest{}); got != 0 {
-			t.Errorf("%d readings are missing, of a session that is pending: %t", got, pending)
-		}
+func TestNothingIsExpectedOfAPendingSession(t *testing.T) {
+	r := newRig(t)
+	m := newMeter(1, frame.Strong, 0)
+	m.Pending = true
+	r.putEvery(m, time.Hour, newYear)
+	if _, _, got := r.missingAt(newYear.AddDate(0, 0, 1), &api.AccountsRequest{}); got != 0 {
+		t.Errorf("%d readings are missing", got)
 	}
 }

@@ -5,7 +5,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/erased"
@@ -18,9 +17,6 @@ type secondPass struct{ *delivery }
 
 // step takes the layout of the step's report, if it has one.
 func (d secondPass) step(s *entry.Step, layout *frame.Layout) error {
-	if !d.level.Has(levels.SecondPass) {
-		return codec.ErrMalformed
-	}
 	data := &codec.Cursor{Data: s.Data}
 	switch s.Code {
 	case entry.DeliverAgain:

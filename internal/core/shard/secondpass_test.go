@@ -7,7 +7,6 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -109,17 +108,6 @@ func TestASecondPassLeavesTheRiskBudgetToLiveReports(t *testing.T) {
 	}
 	if failed := r.leader.Budget.Totals().FailedTrials; offers == 0 || failed != uint64(offers) || failed > 3 {
 		t.Errorf("a second's income of 2.6 trials has paid for %d reports, and %d trials were charged", offers, failed)
-	}
-}
-
-func TestNoSecondPassIsOwedBelowTheFifthLevel(t *testing.T) {
-	r, m := (&rig{t: t, upTo: levels.Fourth}).start(), newMeter(1, frame.Lean, 0)
-	r.put(m)
-	late := record.Report(record.AppendReport(nil, damaged(r.heard(m, 0, 0)), 1, 0))
-	late.MarkLate()
-	r.leader.Admit(r.now, mustTake, late)
-	if r.run(2 * timing.HoldAtMost); r.state.passes.Owed() > 0 {
-		t.Error("one is owed, which no checkpoint would have")
 	}
 }
 

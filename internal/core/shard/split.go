@@ -11,7 +11,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/garble"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/bookmarks"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/entry"
@@ -85,8 +84,6 @@ const mostParts = 1 << 24
 func (p *parts) split(asked *control.Split) *control.Result {
 	whole := codec.Range{Part: int(asked.GetRange().GetPart()), Of: int(asked.GetRange().GetOf())}
 	switch {
-	case !p.level.Has(levels.Splits), asked.GetEra() > 0 && !p.level.Has(levels.LostHistories):
-		return errNotFinal
 	case !isRange(whole) || len(asked.GetChildren()) != 2 || p.hashes.Of > 0 && p.hashes != whole:
 		return control.Failure(codes.InvalidArgument, "a split needs two children, and the shard's own range")
 	case p.sealed() && !slices.Equal(p.children, asked.Children):
@@ -123,7 +120,7 @@ func (p *parts) newChild(hashes codec.Range) *State {
 	child := New(p.format, nil, nil)
 	child.SetLimits(p.limits)
 	child.raiseTo(p.level)
-	child.hashes, child.clock, child.erased = hashes, p.clock, p.erased.ForChild()
+	child.begun, child.hashes, child.clock, child.erased = true, hashes, p.clock, p.erased.ForChild()
 	p.consumers.CopyTo(child.consumers)
 	// A backup from before the split would give the same numbers to other children, whose offsets must differ.
 	child.fork(p.readingForks.Last().Base)
@@ -159,19 +156,19 @@ func isAboutMeters(command *control.Command) bool {
 }
 
 // onlyAsks reports whether a command changes nothing.
-func onlyAsks(command *control.Command, level levels.Level) bool {
+func onlyAsks(command *control.Command) bool {
 	switch op := command.Op.(type) {
 	case *control.Command_Census, *control.Command_List, *control.Command_Describe, *control.Command_DescribeFormer, *control.Command_ReadIds:
 		return len(command.OtherConsumers) == 0
 	case *control.Command_Erase:
-		return op.Erase.GetOnlyCheck() && level.Has(levels.WholeErasures)
+		return op.Erase.GetOnlyCheck()
 	}
 	return false
 }
 
 // run runs a command of the log. A sealed shard names its children in every result but a failure, so that a caller who did not know of them can go on.
 func (d *delivery) run(command *control.Command, commands *lifecycle) {
-	if d.events == nil && onlyAsks(command, d.level) {
+	if d.events == nil && onlyAsks(command) {
 		return // nobody awaits a follower's result
 	}
 	wasSealed, result := d.sealed(), Moved

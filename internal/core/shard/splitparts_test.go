@@ -135,9 +135,6 @@ func TestJustTheRequestsAfterASplitInItsEntryAreMoved(t *testing.T) {
 }
 
 func TestASplitMayBeRepeatedButNotChanged(t *testing.T) {
-	if got := newSecondLevelRig(t).ask(splitOf(codec.Range{Of: 1}, 2, 3)); got != errNotFinal {
-		t.Errorf("before the upgrade is final, a split gives %v", got)
-	}
 	f := newFamily(t, 0, Limits{})
 	f.splitAll()
 	parent, child := f.members[0], f.members[1]

@@ -57,6 +57,8 @@ type parts struct {
 	// clock, and never back, so deadlines survive failover and stepped clocks.
 	clock time.Duration
 	log   *entry.Reader
+	// begun is false while a new shard has applied only forks. It is not stored.
+	begun bool
 
 	sessions   *sessions.Store
 	directory  *sessions.Directory
@@ -101,7 +103,7 @@ type State struct {
 // New returns an empty shard that writes to two empty feeds.
 func New(format *frame.Format, readings, verdicts record.Feed) *State {
 	s := &State{parts: parts{
-		format: format, level: levels.First, log: entry.NewReader(),
+		format: format, level: levels.Oldest, log: entry.NewReader(),
 		sessions: sessions.New(format), directory: sessions.NewDirectory(), tombstones: sessions.NewTombstones(), dormant: sessions.NewDormant(),
 		cold: cold.New(), kept: kept.New(), erased: new(erased.List), marks: erased.NewMarks(), repeats: repeats.New(),
 	}}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/kept"
@@ -19,9 +18,6 @@ func (d *delivery) step(data []byte) error {
 	if err == nil && s.Report != nil {
 		if layout = s.Report.Layout(d.format); layout == nil {
 			err = codec.ErrMalformed
-		}
-		if !d.level.Has(levels.RebuiltKept) { // no frame had sources
-			s.Data = nil
 		}
 		if (lateErasure{d.parts}).needsMarks(s.Came, layout, s.Report.Frame()) {
 			s.Report, s.Data = flagged(s.Report), flagged(s.Data)
@@ -41,11 +37,7 @@ func (d *delivery) step(data []byte) error {
 		d.kept.CountDropped()
 	case entry.MoveFrame:
 		if floor := d.kept.Floor(); d.kept.Waits(s.Number) {
-			if addr := layout.Addr(s.Report.Frame()); d.level.Has(levels.KeptTimes) {
-				d.kept.Move(s.Number, addr, s.Report, s.Data)
-			} else {
-				legacy{d.parts}.moveKept(&s, addr)
-			}
+			d.kept.Move(s.Number, layout.Addr(s.Report.Frame()), s.Report, s.Data)
 			d.erased = d.erased.Moved(s.Number, floor, d.kept.End())
 		}
 	case entry.RenewFrame:
@@ -69,16 +61,13 @@ func (d *delivery) step(data []byte) error {
 	case entry.NoteShutOut, entry.NoteReadmitted:
 		return d.noteShutOut(&s)
 	case entry.NoteShut:
-		if !d.level.Has(levels.ShutShardsHold) {
-			return codec.ErrMalformed
-		}
 		d.repeats.Prolong(d.clock)
 	case entry.Surveyed:
 		return d.surveyed(&s)
 	case entry.Sorted:
 		return d.kept.Sorted(s.Number, s.Data)
 	default:
-		legacy{d.parts}.prolong(&s)
+		return codec.ErrMalformed
 	}
 	return nil
 }
@@ -121,7 +110,7 @@ func (d *delivery) renew(s *entry.Step, addr frame.DevAddr) {
 // renewOwn heeds only the erasures of the meters that have the frame's network key.
 func (d *delivery) renewOwn(s *entry.Step, layout *frame.Layout) error {
 	o, err := d.newOffer(s.Proof, layout, s.Report.Frame(), s.Report)
-	if err != nil || !d.level.Has(levels.OwnRenewals) {
+	if err != nil {
 		return codec.ErrMalformed
 	}
 	o.Kept, o.Offset = true, s.Number
@@ -145,8 +134,6 @@ func (d *delivery) deliverKept(s *entry.Step, layout *frame.Layout) error {
 	switch {
 	case err != nil:
 		return err
-	case !d.level.Has(levels.KeptUntilDelivered):
-		legacy{d.parts}.deliverKept(d, &o, s.Number)
 	case d.kept.Waits(s.Number):
 		if o.Kept, o.Offset = true, s.Number; isErased(d.parts, &o) {
 			d.kept.Erase(s.Number)
@@ -161,10 +148,8 @@ func (d *delivery) deliverKept(s *entry.Step, layout *frame.Layout) error {
 }
 
 func (d *delivery) noteShutOut(s *entry.Step) error {
-	switch {
-	case !d.level.Has(levels.StoredSecondLooks):
-		return codec.ErrMalformed
-	case s.Code == entry.NoteShutOut:
+	switch s.Code {
+	case entry.NoteShutOut:
 		d.kept.ShutOut().Note(frame.DevAddr(s.Number))
 	default:
 		d.kept.ShutOut().Readmit()
@@ -177,20 +162,13 @@ func (d *delivery) tried(before uint64) {
 	if d.kept.Tried(before); behind { // the frames that were held for those addresses must not wait for another entry
 		d.kept.Expire(d.clock)
 	}
-	if d.level.Has(levels.KeptUntilDelivered) {
-		d.counters.CloseToKeptAt(d.kept.Clock(d.clock))
-	} else {
-		legacy{d.parts}.closeToKept()
-	}
+	d.counters.CloseToKeptAt(d.kept.Clock(d.clock))
 	d.kept.ForgetUnconfirmed(d.kept.Clock(d.clock), d.isOpen)
 }
 
 // surveyed closes counters to kept frames, at each address whose frames have all gone. The leader
 // only lists those that waited there, since it cannot know what became of its own offers.
 func (d *delivery) surveyed(s *entry.Step) error {
-	if !d.level.Has(levels.KeptUntilDelivered) {
-		return codec.ErrMalformed
-	}
 	return entry.EachSurvey(s.Data, func(addr frame.DevAddr, offsets []uint64) {
 		if d.kept.MovedSince(s.Number) || slices.ContainsFunc(offsets, d.kept.Waits) {
 			return

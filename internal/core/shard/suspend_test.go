@@ -86,15 +86,6 @@ func TestASuspendedSessionsFramesWaitUntilItsKeyIsSettled(t *testing.T) {
 	}
 }
 
-func TestNoSessionIsSuspendedBeforeTheUpgradeIsFinal(t *testing.T) {
-	r, m := newSecondLevelRig(t), newMeter(1, frame.Lean, 0)
-	r.put(m)
-	r.execute(m.suspension())
-	if r.offer(r.heard(m, 0, 0)); len(r.readings) != 1 {
-		t.Error("a replica of the last release would have delivered it")
-	}
-}
-
 func TestTheReasonAtACrowdedAddressDoesNotDependOnTheOrderOfItsSessions(t *testing.T) {
 	suspended, other, stranger := newMeter(1, frame.Plain, 0), newMeter(2, frame.Plain, 0), newMeter(3, frame.Plain, 0)
 	other.DevAddr, stranger.session.Addr = suspended.DevAddr, suspended.session.Addr

@@ -66,11 +66,6 @@ func TestATwinInUseStopsBothUntilOneIsRemoved(t *testing.T) {
 	r.wantCounters(right, 10, 11, 12)
 	r.checkFollower()
 
-	r = (&rig{t: t, thirdLevel: true}).start()
-	r.put(right)
-	if r.put(leftover); r.describe(leftover) != nil {
-		t.Error("a replica of the last release would have refused the twin")
-	}
 }
 
 func TestAnEndedTwinHandsItsCountersOn(t *testing.T) {
@@ -112,47 +107,6 @@ func TestACorrectedEUIGetsTheFramesKeptMeanwhile(t *testing.T) {
 	}
 }
 
-func TestStoredTwinsDeliverNothingUntilOneIsRemoved(t *testing.T) {
-	r := newFirstLevelRig(t)
-	typo, right := twins()
-	r.put(typo)
-	r.send(right, 10)
-	r.put(right)
-	for _, r.firstLevel = range []bool{true, false} {
-		r.elect()
-		if !r.firstLevel {
-			r.send(right, 10, 11)
-		}
-		got, totals := r.delivered()[1:], r.state.Totals()
-		if len(got) > 0 || totals.KeyConflicts != 2 || totals.KeyConflict.DevEui+totals.KeyConflict.OtherDevEui != 3 {
-			t.Fatalf("first level %t: delivered %v, with %v", r.firstLevel, got, totals)
-		}
-	}
-	r.remove(typo)
-	r.send(right, 10, 11, 12)
-	var got [][2]uint64
-	for _, reading := range r.delivered() {
-		got = append(got, [2]uint64{reading.DevEui, uint64(reading.Fcnt)})
-	}
-	if !slices.Equal(got, [][2]uint64{{1, 10}, {2, 11}, {2, 12}}) || r.state.Totals().KeyConflicts != 0 {
-		t.Fatalf("delivered %v, with %v", got, r.state.Totals())
-	}
-}
-
-func TestATwinThatEndedBeforeTheUpgradeHandsItsCountersOn(t *testing.T) {
-	r := newFirstLevelRig(t)
-	typo, right := twins()
-	r.put(typo)
-	r.send(right, 10, 12)
-	r.remove(typo)
-	r.put(right)
-	r.firstLevel = false
-	r.elect()
-	if got := r.send(right, 10, 11, 12, 13); !slices.Equal(got, [][2]uint64{{2, 11}, {2, 13}}) {
-		t.Fatalf("delivered %v", got)
-	}
-}
-
 func TestATwinsBurialLeavesTheLiveSessionItsGaps(t *testing.T) {
 	r := newRig(t)
 	typo, right := twins()
@@ -168,11 +122,11 @@ func TestATwinsBurialLeavesTheLiveSessionItsGaps(t *testing.T) {
 }
 
 func TestAnIntactFrameThatWaitsForATwinToGoIsClean(t *testing.T) {
-	r := newFirstLevelRig(t)
+	r := newRig(t)
 	typo, right := twins()
-	r.put(typo)
+	typo.InUse = true
 	r.put(right)
-	r.upgrade()
+	r.put(typo)
 	report := r.heard(right, 10, 0)
 	r.offer(report)
 	r.remove(typo)

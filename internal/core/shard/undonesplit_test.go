@@ -22,8 +22,4 @@ func TestAChildTakesTheCursorOfOneThatAnAcceptedLossUndid(t *testing.T) {
 			}
 		}
 	}
-	r := (&rig{t: t, thirdLevel: true}).start()
-	if r.beforeLostClaim(); r.state.split(asked) != errNotFinal {
-		t.Error("a shard of the third level took an era")
-	}
 }

@@ -5,7 +5,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
@@ -17,41 +16,25 @@ import (
 func (l *lifecycle) wake(refs []*control.SessionRef) *control.Result {
 	replaced, woken := l.wakeAll(refs)
 	for _, ref := range woken {
-		if r, _ := l.sessions.LookUp(ref); l.level.Has(levels.ColdSessions) {
-			chill{l}.lapseOnReturn(r)
-		}
+		r, _ := l.sessions.LookUp(ref)
+		chill{l}.lapseOnReturn(r)
 	}
 	return replaced
 }
 
 func (l *lifecycle) wakeAll(refs []*control.SessionRef) (replaced *control.Result, woken []*control.SessionRef) {
 	replaced = &control.Result{}
-	noneArchived := sessions.NewTombstones() // each has taken over its archived counters when it was put
 	l.restarted = map[table.Row]bool{}
 	for _, ref := range refs {
 		r, ok := l.sessions.LookUp(ref)
 		if !ok || l.sessions.Lapses().IsRemoved(r) {
 			continue
 		}
-		if l.dormant.Wake(l.sessions, r, func(m *api.Meter) bool {
+		if l.dormant.Wake(l.sessions, r, func() bool {
 			if ref.ExpectedUntilUnixMs != 0 {
 				l.accounts.Schedule.HandOver(r, l.nowMs)
 			}
-			if l.level.Has(levels.ColdSessions) {
-				return chill{l}.wake(r)
-			}
-			p := l.pastOf(m, noneArchived)
-			if !p.live {
-				if len(p.liveOthers) > 0 || slices.ContainsFunc(p.endedOthers, l.stillClaims) { // its frames may be a twin's
-					return false
-				}
-				l.joinPast(r, m, &p)
-			}
-			l.start(r, m, l.sessions.At(r).Kind(), true, nil)
-			if l.sessions.IntervalMs(l.sessions.At(r)) == 0 { // an ended session can lose its kind
-				l.accounts.Schedule.StopExpecting(r, 0)
-			}
-			return true
+			return chill{l}.wake(r)
 		}) {
 			woken, replaced.Refs = append(woken, ref), append(replaced.Refs, ref)
 			continue

@@ -11,7 +11,6 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
-	"fernmoor.example/reweave/internal/core/timing"
 )
 
 var everyProfile = []frame.Profile{frame.Plain, frame.Lean, frame.Spread, frame.Strong, frame.Full}
@@ -133,24 +132,6 @@ func TestFullCarriesUnusualUplinks(t *testing.T) {
 		if _, f, _ := record.ParseVerdict(r.verdicts[len(r.verdicts)-1]); u.Header.Confirmed && !bytes.Equal(f.Repeat, standard) {
 			t.Fatalf("a further copy of %+v stands for %x", u, f.Repeat)
 		}
-	}
-}
-
-func TestOtherProfilesWaitForTheFinalUpgrade(t *testing.T) {
-	r := newSecondLevelRig(t)
-	r.put(newMeter(1, frame.Spread, 0))
-	for fcnt, p := range []frame.Profile{frame.Lean, frame.Full} {
-		m := newMeter(1, p, 0)
-		report, _ := r.heardSending(m, usualUplink(m, uint32(fcnt), 7))
-		r.offerAmong(frame.Lengths{frame.DefaultReadingLen}, report)
-		r.wait(2 * timing.Hold)
-		if v := r.verdictOf(report); len(r.readings) > 0 || v.GetReason() != api.Reason_REASON_WRONG_PROFILE {
-			t.Errorf("%v: %d readings, and the verdict %v", p, len(r.readings), v)
-		}
-	}
-	r.offer(r.heard(newMeter(1, frame.Spread, 0), 2, 9))
-	if row := r.state.sessions.At(0); len(r.readings) != 1 || row[record.UsualAt] != 0 {
-		t.Errorf("the last release would read the header's flags as %#x", row[record.UsualAt])
 	}
 }
 

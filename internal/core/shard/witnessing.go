@@ -5,7 +5,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
@@ -27,12 +26,8 @@ type Witnessing struct {
 func (s Restoring) Witness(untilMs int64, stores map[string]record.Stores) *Witnessing {
 	const perSession, least = 8, 1 << 20 // two hours of meters that send every 15 minutes
 	w := &Witnessing{s: s, mostOpen: max(perSession*int(s.sessions.Live()), least)}
-	if s.level.Has(levels.WitnessedFrames) {
-		s.repeats.BeginAppKeys()
-	}
-	if w.Recalls() {
-		s.repeats.Begin(untilMs, s.clock)
-	}
+	s.repeats.BeginAppKeys()
+	s.repeats.Begin(untilMs, s.clock)
 	w.complete = !slices.ContainsFunc(s.Lags(), func(consumer *api.ConsumerLag) bool { return stores[consumer.Name] == 0 })
 	for _, store := range stores {
 		w.everyone |= store
@@ -41,14 +36,11 @@ func (s Restoring) Witness(untilMs int64, stores map[string]record.Stores) *Witn
 	return w
 }
 
-// Recalls reports whether the shard can tell which readings of the stations' remembered reports may be repeats.
-func (w *Witnessing) Recalls() bool { return w.s.level.Has(levels.Resends) }
-
 func (w *Witnessing) allHave(stores record.Stores) bool { return w.complete && w.everyone&^stores == 0 }
 
 // Add takes one of a store's readings, which come in each meter's order. Its result is that of State.Close.
 func (w *Witnessing) Add(d Delivery, store record.Stores) (rekeyed bool) {
-	if !w.Recalls() || w.allHave(store) {
+	if w.allHave(store) {
 		return w.s.Close(d)
 	}
 	rekeyed, reading := w.s.meet(d), d.by(store)
@@ -78,7 +70,7 @@ func (w *Witnessing) Add(d Delivery, store record.Stores) (rekeyed bool) {
 
 // noteAppKey reports false if a reading has another AppSKey than the backup's, and there is no room to say so.
 func (w *Witnessing) noteAppKey(d Delivery) bool {
-	if !w.s.level.Has(levels.WitnessedFrames) || !d.HasAppSKey || d.AppSKey == (frame.Fingerprint{}) {
+	if !d.HasAppSKey || d.AppSKey == (frame.Fingerprint{}) {
 		return true
 	}
 	for r := range w.s.rowsOf(d.by(0)) {

@@ -165,18 +165,6 @@ func TestTheSweepCopesWithMetersThatHaveGone(t *testing.T) {
 	}
 }
 
-func TestABackupOfTheLevelBeforeClosesAllThatWasStored(t *testing.T) {
-	r, m := (&rig{t: t, upTo: levels.Fourth}).start(), newMeter(1, frame.Lean, 0)
-	r.put(m)
-	w := r.witness("broker")
-	w.Add(deliveryOf(m, 1), table1)
-	w.Finish()
-	r.lead()
-	if r.send(m, 1, 2); w.Recalls() || !maps.Equal(r.doubts(), map[uint32]record.Doubt{2: {}}) {
-		t.Errorf("it recalls: %v, and delivers %v", w.Recalls(), r.doubts())
-	}
-}
-
 // BenchmarkWitnessing takes a quarter of an hour's readings of a million meters, which is half of a large shard.
 func BenchmarkWitnessing(b *testing.B) {
 	const meters = 1 << 20
@@ -229,16 +217,16 @@ func TestAStoreWithNoBitTakesNoReadingFromAnotherAndLosesNone(t *testing.T) {
 }
 
 func TestAShardThatWasCopiedBeforeItTookUpItsLevelRecalls(t *testing.T) {
-	r, m := (&rig{t: t, upTo: levels.Fourth}).start(), newMeter(1, frame.Lean, 0)
+	r, m := (&rig{t: t, upTo: levels.Oldest}).start(), newMeter(1, frame.Lean, 0)
 	r.put(m)
 	r.state.Reopen()
-	Restoring{r.state}.TakeUp(levels.Fifth)
+	Restoring{r.state}.TakeUp(levels.Newest)
 	w := r.witness()
 	w.Add(deliveryOf(m, 1), table1)
 	w.Finish()
-	r.upTo = levels.Fifth
+	r.upTo = 0
 	r.elect()
-	if r.send(m, 1); !w.Recalls() || r.doubts()[1] != (record.Doubt{Is: true, StoredBy: table1}) {
+	if r.send(m, 1); r.doubts()[1] != (record.Doubt{Is: true, StoredBy: table1}) {
 		t.Errorf("the reading that the topic lacks has the doubts %v", r.doubts())
 	}
 	r.must(r.state.Check())

@@ -163,7 +163,7 @@ func TestAFrameThatFailsForAnotherCausePutsNoKeyInDoubt(t *testing.T) {
 }
 
 func TestAMeterMayChangeItsVersionAndGoBack(t *testing.T) {
-	for _, level := range []levels.Level{levels.Fourth, levels.Newest} {
+	for _, level := range []levels.Level{levels.Oldest, levels.Newest} {
 		for _, from := range everyProfile[1:] {
 			for _, to := range everyProfile[1:] {
 				r, old := (&rig{t: t, upTo: level}).start(), newMeter(1, from, 0).inVersion(1)
@@ -177,7 +177,7 @@ func TestAMeterMayChangeItsVersionAndGoBack(t *testing.T) {
 					r.offer(r.heard(m, fcnt+1, 0))
 					r.wantTrue(int(fcnt) + 2)
 					stored, failed := r.state.sessions.At(0).Version(), r.leader.Budget.Totals().FailedTrials
-					if level.Has(levels.FrameVersions) && (stored != m.session.Version || failed > 0) || !level.Has(levels.FrameVersions) && stored != 1 {
+					if stored != m.session.Version || failed > 0 {
 						t.Errorf("level %d, %v to %v: version %d is stored as %d, and its second frame cost %d trials", level, from, to, m.session.Version, stored, failed)
 					}
 				}

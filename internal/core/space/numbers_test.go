@@ -1,12 +1,9 @@
 package space
 
 import (
-	"errors"
 	"testing"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
-	"fernmoor.example/reweave/internal/core/topology"
 )
 
 func TestAfterALossNoSplitTakesNumbersThatMayBeInUse(t *testing.T) {
@@ -24,18 +21,6 @@ func TestAfterALossNoSplitTakesNumbersThatMayBeInUse(t *testing.T) {
 			if err := CheckSplit(cluster, []uint32{0}); (err != nil) != (followsLoss && name != "sound") {
 				t.Errorf("%s, at version %d: got %v", name, version, err)
 			}
-		}
-	}
-}
-
-func TestAfterALossASplitWaitsForTheFourthLevel(t *testing.T) {
-	for level, want := range map[uint32]error{levels.Third: topology.ErrSplitNotFinal, levels.Fourth: nil} {
-		cluster := &api.ClusterStatus{
-			Topology: &api.Topology{Version: 1 << 40, Level: level, Shards: []*api.Placement{{}}},
-			Nodes:    []*api.NodeStatus{{Id: 1, Replicas: []*api.ReplicaStatus{{Ready: true}}}},
-		}
-		if err := CheckSplit(cluster, []uint32{0}); !errors.Is(err, want) {
-			t.Errorf("at level %d: got %v", level, err)
 		}
 	}
 }

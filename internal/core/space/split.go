@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/topology"
 )
@@ -53,9 +52,6 @@ func CheckSplit(cluster *api.ClusterStatus, numbers []uint32) error {
 func checkNumbersFree(cluster *api.ClusterStatus) error {
 	if !topology.FollowsLoss(cluster.Topology) {
 		return nil
-	}
-	if cluster.Topology.Level == levels.Third { // see EraOfChildren
-		return fmt.Errorf("after a restore or an accepted loss, %w", topology.ErrSplitNotFinal)
 	}
 	groups, held := topology.Groups(cluster.Topology), map[uint32]bool{}
 	for _, node := range cluster.Nodes {

@@ -6,7 +6,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
 )
 
 // changeBackups moves no group, so it is no case of Apply.
@@ -14,8 +13,6 @@ func changeBackups(t *api.Topology, change *api.TopologyChange) (*api.Topology, 
 	const mostBytes = 64 << 10
 	next := proto.CloneOf(t)
 	switch set, noted := proto.CloneOf(change.GetSetBackups()), change.GetBackedUp(); {
-	case !Has(t, levels.ScheduledBackups):
-		return nil, errors.New("backups can be scheduled only once the upgrade is final: see 'reweave cluster finalize'")
 	case noted != nil && !sameSeries(noted, t.Backups):
 		return nil, errors.New("backups now go to another place, or under another key")
 	case noted != nil:

@@ -46,8 +46,6 @@ func Relate(own *api.Topology, node uint32, others []*api.History) Kinship {
 		return Same
 	case len(others) == shared:
 		return Earlier
-	case Unnamed(own) && own.Version != others[0].GetFromVersion(): // a rehearsal's nodes have the same ids
-		return Unrelated
 	case SurvivedAll(node, others[shared:]):
 		return Survived
 	}
@@ -57,11 +55,6 @@ func Relate(own *api.Topology, node uint32, others []*api.History) Kinship {
 // SurvivedAll reports whether a node brought its data into each of some histories.
 func SurvivedAll(node uint32, histories []*api.History) bool {
 	return !slices.ContainsFunc(histories, func(h *api.History) bool { return !slices.Contains(h.GetSurvivors(), node) })
-}
-
-// Unnamed reports whether a cluster may come from a restore that only its version tells from another of the same backup.
-func Unnamed(t *api.Topology) bool {
-	return FollowsLoss(t) && t.RestoreSalt == 0 && len(t.Histories) == 0
 }
 
 // Compare orders two topologies by their restores, then by descent, and by their versions only if neither history led to the other.

@@ -11,13 +11,13 @@ import (
 )
 
 // Has reports whether a rule is in force in a cluster. Each shard takes it up a moment later, by its own log.
-func Has(t *api.Topology, r levels.Rule) bool { return levels.Level(LevelOf(t)).Has(r) }
-
-// LevelOf returns the level of formats that a cluster writes. No release since the second level writes the first.
-func LevelOf(t *api.Topology) uint32 { return max(t.GetLevel(), levels.Second) }
+func Has(t *api.Topology, r levels.Rule) bool { return levels.Level(t.GetLevel()).Has(r) }
 
 // CheckLevel says why this release cannot serve a cluster of some level, if it cannot.
 func CheckLevel(level uint32) error {
+	if level < levels.Oldest {
+		return fmt.Errorf("the cluster has not been made final at level %d, and %w", levels.Oldest, levels.ErrTooOld)
+	}
 	if level > levels.Newest {
 		return fmt.Errorf("this release is too old for its cluster, which has taken up formats of level %d: it reads up to level %d, so install a newer one", level, levels.Newest)
 	}
@@ -49,20 +49,4 @@ func CheckRaise(cluster *api.ClusterStatus, level uint32) error {
 		}
 	}
 	return nil
-}
-
-// TakesReports says whether this release does at a level. The earlier ones have rules that lose
-// readings, and no release that can run beside this one needs them, so a cluster leaves them by itself.
-func TakesReports(level uint32) bool { return level >= levels.Lowest }
-
-// Outdated returns the running nodes that keep a cluster at a level which takes no reports. One whose
-// release is unknown counts if any node hears it. One that is down does not: its release is checked when it returns.
-func Outdated(nodes []*api.NodeStatus) (ids []uint32) {
-	for _, node := range nodes {
-		hears := func(other *api.NodeStatus) bool { return other.Error == "" && !slices.Contains(other.Unheard, node.Id) }
-		if !TakesReports(node.Level) && slices.ContainsFunc(nodes, hears) {
-			ids = append(ids, node.Id)
-		}
-	}
-	return ids
 }

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/pki"
 )
 
@@ -106,7 +105,7 @@ func TakenEra(t *api.Topology, group int, empty bool) uint64 {
 // EraOfChildren returns the least era in which a split's children may begin. Their numbers may be those of children
 // that a loss undid, whose replicas may return, and whose cursors consumers keep. Both must be of an older era.
 func EraOfChildren(t *api.Topology) uint64 {
-	if !FollowsLoss(t) || !Has(t, levels.LostHistories) {
+	if !FollowsLoss(t) {
 		return 0
 	}
 	return newestEra(t)

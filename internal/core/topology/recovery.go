@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/pki"
 )
 
@@ -54,7 +53,7 @@ func Recovering(t *api.Topology) *api.Recovery {
 
 // Reimporting returns the number, from 1, of the recovery for which shards note the sessions that are put. It is 0 if there is none.
 func Reimporting(t *api.Topology) uint32 {
-	if Recovering(t) == nil || !Has(t, levels.Reimports) {
+	if Recovering(t) == nil {
 		return 0
 	}
 	return uint32(len(slices.Collect(Recoveries(t))))

@@ -104,11 +104,11 @@ func TestARestoreKnowsWhatEachConsumerMayHaveMissed(t *testing.T) {
 	}
 }
 
-func TestARestoreBeginsAtALevelThatTakesLaterHoldersBack(t *testing.T) {
+func TestARestoreKeepsItsBackupsLevel(t *testing.T) {
 	nodes := []*api.Node{{Id: 1, Address: "a:1"}, {Id: 2, Address: "b:1"}, {Id: 3, Address: "c:1"}}
-	for level, want := range map[uint32]uint32{levels.Third: levels.Fourth, levels.Fourth: levels.Fourth, levels.Fifth: levels.Fifth} {
+	for _, level := range []uint32{levels.Oldest, levels.Newest} {
 		lost := &api.Topology{Level: level, Nodes: nodes, ReadingBytes: 40, Shards: []*api.Placement{{}}}
-		if restored, err := Restored(lost, nodes, 1); restored.GetLevel() != want {
+		if restored, err := Restored(lost, nodes, 1); restored.GetLevel() != level {
 			t.Errorf("a backup of level %d gives level %d: %v", level, restored.GetLevel(), err)
 		}
 	}

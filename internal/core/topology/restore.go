@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/pki"
 )
 
@@ -71,7 +70,6 @@ func Restored(lost *api.Topology, places []*api.Node, nowUnix int64) (*api.Topol
 	t.Revoked = append(slices.Clip(lost.Revoked), pki.BarEarlierNodes(max(nowUnix, RestoreOf(lost)+1)))
 	t.OtherReadingBytes, t.NewestEra, t.Histories = lost.OtherReadingBytes, lost.NewestEra, lost.Histories
 	t.Recoveries = slices.Collect(Recoveries(lost))
-	// Only the operator makes an upgrade final. But a lower level would fence the holders that began after the backup.
-	t.Level = max(LevelOf(lost), levels.Lowest)
+	t.Level = lost.Level // only the operator makes an upgrade final
 	return t, nil
 }

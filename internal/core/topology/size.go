@@ -2,11 +2,9 @@ package topology
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/quorum"
 )
 
@@ -41,9 +39,6 @@ func resize(t *api.Topology, size int) error {
 	}
 	if err := CheckSize(size, len(activeNodes(t))); err != nil {
 		return fmt.Errorf("%w (nodes that are dead or drained do not count)", err)
-	}
-	if !Has(t, levels.FiveReplicas) {
-		return errors.New("the number of replicas can change only once the upgrade is final: run 'reweave cluster finalize' first")
 	}
 	setSize(t, size)
 	return nil

@@ -10,7 +10,6 @@ import (
 	"pgregory.net/rapid"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
 )
 
 func resizing(size uint32) *api.TopologyChange {
@@ -72,9 +71,7 @@ func TestSizesThatAreRefused(t *testing.T) {
 			t.Errorf("%v gave %v, which does not say %q", change, err, why)
 		}
 	}
-	five, old := must(t, cluster(t, 5, 1), resizing(5)), cluster(t, 5, 1)
-	old.Level = levels.Fourth
-	refused(old, resizing(5), "finalize")
+	five := must(t, cluster(t, 5, 1), resizing(5))
 	refused(five, resizing(4), "3 or 5")
 	refused(five, resizing(0), "3 or 5")
 	refused(Mark(cluster(t, 5, 1), 2, dead), resizing(5), "at least 5 nodes, not 4")

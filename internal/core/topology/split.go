@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shardmap"
 )
 
@@ -32,14 +31,8 @@ func inState(t *api.Topology, states ...api.ShardState) []*api.Placement {
 // LiveShards returns the placements of those that take reports.
 func LiveShards(t *api.Topology) []*api.Placement { return inState(t, live, splitting) }
 
-// ErrSplitNotFinal refuses a split while a node may still go back to a release that knows of none.
-var ErrSplitNotFinal = errors.New("shards can be split only once the upgrade is final: run 'reweave cluster finalize' first")
-
 // split gives each of some shards two pending children, on its own nodes.
 func split(t *api.Topology, numbers []uint32) error {
-	if !Has(t, levels.Splits) {
-		return ErrSplitNotFinal
-	}
 	if len(numbers) == 0 {
 		return errors.New("no shard is named")
 	}

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shardmap"
 )
@@ -107,10 +106,6 @@ func TestSplitsThatAreRefusedOrRepeated(t *testing.T) {
 		if _, err := Apply(asked, splitOf(shards...)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("splitting %v: %v", shards, err)
 		}
-	}
-	top.Level = levels.Second
-	if _, err := Apply(top, splitOf(0)); err == nil || !strings.Contains(err.Error(), "finalize") {
-		t.Errorf("before the upgrade is final: %v", err)
 	}
 }
 

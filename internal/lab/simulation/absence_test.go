@@ -6,23 +6,15 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 
 // The others have cut their logs, and its disk takes far longer than the deadline over the snapshots. No verdict may be late.
 // The survivor's disk is then lost while some gap is still open.
-func TestNodeReturnsAfterMinutesAsAnotherIsLost(t *testing.T) { returnAsAnotherIsLost(t, 0) }
-
-// No replica may skip at that level, and nobody makes this upgrade final.
-func TestAReturningNodeStandsInAtOnceInAClusterFromTheSecondLevel(t *testing.T) {
-	returnAsAnotherIsLost(t, levels.Second)
-}
-
-func returnAsAnotherIsLost(t *testing.T, level uint32) {
+func TestNodeReturnsAfterMinutesAsAnotherIsLost(t *testing.T) {
 	reshape := func(s *shape) {
-		s.nodes, s.shards, s.logSizedFor, s.keepVote, s.level = 3, 8, 2<<20, timing.MarksLast, level
+		s.nodes, s.shards, s.logSizedFor, s.keepVote = 3, 8, 2<<20, timing.MarksLast
 	}
 	scenario(t, 66, reshape, func(c *cluster) {
 		absent := c.anyMachine()

@@ -23,7 +23,7 @@ var bugs = []bug{
 	{"a late frame closes the rest of its outage", randomRun, []edit{{"core/shard/counters/gaps.go", "g.open(run{first, before.end()})", "g.open(run{first, g.end()})"}}},
 	{"frames that wait for keys are trimmed", randomRun, []edit{{"server/hosted/upkeep.go", "Load().kept.First,", "Load().kept.End,"}}},
 	{"an import skips the frames that were kept before its counter", singleMix + "late-keys", []edit{{"core/shard/put.go", "if handedOver && l.kept", "if false && l.kept"}}},
-	{"a first import closes the counters that stations hold", singleMix + "late-keys", []edit{{"core/shard/put.go", "(m.Handover || ", "(true || "}}},
+	{"a first import closes the counters that stations hold", singleMix + "late-keys", []edit{{"core/shard/put.go", "p.isNew() && m.Handover", "p.isNew()"}}},
 	{"a replaced session's grace counts from the shard's beginning", singleMix + "days", []edit{{"core/shard/sessions/store.go", "clock + Grace})\n\t\tdelete(", "Grace})\n\t\tdelete("}}},
 	{"a subscription sends before it commits", singleMix + "holders", []edit{{"server/feedserver/subscribe.go", "f.pump(ctx, granted.Load,", "f.pump(ctx, f.feed.End,"}}},
 	{"a segment goes once its first block is confirmed", randomRun, []edit{
@@ -35,10 +35,10 @@ var bugs = []bug{
 	{"a replica answers one record early", randomRun, []edit{answersEarly}},
 
 	// These were faults of a release.
-	{"a copy that comes late meets no sibling", "TestSpooledCopiesOfOneTransmissionMeet", []edit{{"core/shard/apply.go", "if h.Report.Late() &&", "if false &&"}}},
+	{"a copy that comes late meets no sibling", "TestSpooledCopiesOfOneTransmissionMeet", []edit{{"core/shard/apply.go", "if h.Report.Late() {", "if false {"}}},
 	{"frames lose their claim when a second import overtakes their retry", singleMix + "mistakes", []edit{{"core/shard/retry/round.go", "k.legacyProlong(pop(&r.frames).addr)", "r.vacant = append(r.vacant, pop(&r.frames).addr)"}}},
 	{"frames lose their claim when an EUI is corrected", singleMix + "mistakes", []edit{{"core/shard/counters/join.go", "s.join(r, s.copyOf(other),", "delete(s.keptOnly, other)\ns.join(r, s.copyOf(other),"}}},
-	{"a frame that meets its meter's removal is not kept", singleMix + "removals", []edit{{"core/shard/deliver.go", "if d.level.Has(levels.KeptUntilDelivered) && d.whyUnusable(&o) != api.Reason_REASON_UNSPECIFIED {", "if false {"}}},
+	{"a frame that meets its meter's removal is not kept", singleMix + "removals", []edit{{"core/shard/deliver.go", "if d.whyUnusable(&o) != api.Reason_REASON_UNSPECIFIED {", "if false {"}}},
 	{"a mark counts though its node has since lived elsewhere", overlappingMix + "relays", []edit{
 		{"core/quorum/roster.go", "\t\tr.Add(a)\n", "_ = a\n"}, // a replica knows only the lives that it has heard for itself
 		{"replica/consensus/roster.go", "c.mark.roster.Join(theirs)", "c.mark.roster.Join(theirs)\nif m.Trust == quorum.Suspect && m.Commit == 0 {\nc.mark.roster.Add(quorum.Admission{Node: from, Life: lifeOf(c.peer(from).boot), Term: c.Term + 1})\n}"},

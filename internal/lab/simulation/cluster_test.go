@@ -16,7 +16,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/leader"
@@ -109,9 +108,8 @@ type cluster struct {
 	// worstSkew is the most by which any machine's time of day has been wrong.
 	worstSkew time.Duration
 	// rotations counts how often the nodes have been given new storage keys.
-	rotations byte
-	// third, fourth and fifth say that every shard is sure to have reached those levels.
-	third, fourth, fifth, finalizing bool
+	rotations  byte
+	finalizing bool
 
 	// All clients are tasks of one process, which lives until ctx ends.
 	clients                *host
@@ -278,12 +276,7 @@ func (c *cluster) settle() {
 	// A node may not know yet what has just been done to it.
 	c.wait(500 * ms)
 	c.await("a cluster in which every node is ready", patience, c.settled)
-	c.third, c.fourth = c.topology().Level >= levels.Third, c.topology().Level >= levels.Fourth
-	c.fifth = c.topology().Level >= levels.Fifth
 }
-
-// startedAtFifth says that the cluster has never been below that level.
-func (c *cluster) startedAtFifth() bool { return c.level == 0 || c.level >= levels.Fifth }
 
 // raiseKeptBytes does what status advises, so that the frames which found no room are taken at last.
 func (c *cluster) raiseKeptBytes() {
@@ -377,9 +370,8 @@ func (c *cluster) begin() {
 	for i := range uint64(c.fleetSize) {
 		c.meters = append(c.meters, &meter{eui: i + 1, session: c.newSession()})
 	}
-	if c.level != levels.Second { // so that the nodes know the size of such frames, and keep those of other meters
-		c.meters[0].session.Profile = frame.Full
-	}
+	// so that the nodes know the size of such frames, and keep those of other meters
+	c.meters[0].session.Profile = frame.Full
 	c.do("the fleet and its consumers", func() {
 		c.register(append(retiring, c.meters...)...)
 		c.announceLength()

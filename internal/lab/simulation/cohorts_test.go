@@ -282,7 +282,7 @@ func (k *cohort) importTwins(some []*resident) {
 // mixKeys is what sync may read while an operator changes the keys in turn. No frame may be decrypted with the new one.
 func (k *cohort) mixKeys(some []*resident) {
 	some = slices.DeleteFunc(slices.Clone(some), func(r *resident) bool { return !r.listedRightly() || r.row.Pending }) // only a current session is compared
-	request, wasFinal := &api.PutMetersRequest{}, k.third
+	request := &api.PutMetersRequest{}
 	for _, r := range some {
 		row := listing(r.eui, r.Session)
 		row.AppSKey, row.NextFcnt, row.KeysChangeTogether = k.randomBytes(16), r.row.NextFcnt, true
@@ -293,16 +293,14 @@ func (k *cohort) mixKeys(some []*resident) {
 		k.putMeters(request)
 	}
 	for _, r := range some {
-		if wasFinal {
-			r.suspendedAt = k.calendar()
-		}
+		r.suspendedAt = k.calendar()
 	}
 }
 
-// changeProfile needs no import, from level 3 on. The version may change with it.
+// changeProfile needs no import. The version may change with it.
 func (k *cohort) changeProfile(some []*resident) {
 	for _, r := range some {
-		if k.third && r.Profile != frame.Plain {
+		if r.Profile != frame.Plain {
 			r.Profile, r.reflashed = k.anyProfile(1), true
 			r.Version = 1 + (r.Version+uint8(r.Profile))%2
 			k.postpone(r.session)
@@ -323,7 +321,7 @@ func (k *cohort) put(some []*resident, edit func(*api.Meter)) {
 			if row.CounterUnknown = unknown && r.first == 0; row.CounterUnknown {
 				row.NextFcnt = 0
 			}
-			if k.third && k.chance(0.3) {
+			if k.chance(0.3) {
 				row.IntervalS = new(pick(k.cluster, 60, 900, uint32(86400)))
 			}
 			row.Handover = r.eui%2 == 0
@@ -362,7 +360,7 @@ func (k *cohort) remove(some []*resident) {
 
 // removeBy goes round a call that removes those of some meters that are listed. It ends their replaced sessions too, for good.
 func (k *cohort) removeBy(some []*resident, call func()) {
-	some, wasFinal := slices.DeleteFunc(slices.Clone(some), func(r *resident) bool { return r.row == nil }), k.third
+	some = slices.DeleteFunc(slices.Clone(some), func(r *resident) bool { return r.row == nil })
 	for _, r := range some {
 		k.beforeRemoval(r.session)
 		for _, old := range r.replaced {
@@ -377,7 +375,7 @@ func (k *cohort) removeBy(some []*resident, call func()) {
 	for _, r := range some {
 		for _, s := range append(r.replaced, r.session) {
 			if s.row != nil {
-				k.afterRemoval(s, wasFinal)
+				k.afterRemoval(s)
 			}
 		}
 	}

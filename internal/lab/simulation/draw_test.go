@@ -88,15 +88,9 @@ func (c *cluster) vary() (warmUp time.Duration) {
 	sometimes(c, 0.1, &c.scar, pick(c, make([]byte, 12), c.randomBytes(12)))
 	c.nextFault = drawFrom(c, faults, func(fault) float64 { return 1 })
 
-	// A cluster may start at any level that the last release leaves it at.
-	if odds := c.Float64(); odds < 0.2 {
-		c.level = levels.Second
-	} else if odds < 0.35 {
-		c.level = levels.Third
-	} else if odds < 0.5 {
-		c.level = levels.Fourth
-	} else if odds < 0.6 {
-		c.level = levels.Fifth
+	// A cluster may start at the level that the last release leaves it at.
+	if c.Float64() < 0.5 {
+		c.level = levels.Previous
 	}
 	// With so short a log, checkpoints come every few seconds, and a replica that has been away needs a snapshot.
 	sometimes(c, 0.7, &c.logSizedFor, 128<<10<<c.IntN(4))

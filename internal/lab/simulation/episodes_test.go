@@ -179,7 +179,7 @@ func (c *cluster) stir(within time.Duration) {
 		c.archive.stalled = !c.archive.stalled // so that old readings are read again in the end
 	}
 	if c.chance(c.leaps) {
-		c.leap(pick(c, c.upTo(9*time.Hour), earlyGraceFor+c.upTo(time.Hour), graceFor+c.upTo(time.Hour), keptFor+c.upTo(time.Hour), 8*earlyGraceFor))
+		c.leap(pick(c, c.upTo(9*time.Hour), 24*time.Hour+c.upTo(time.Hour), graceFor+c.upTo(time.Hour), keptFor+c.upTo(time.Hour), 8*24*time.Hour))
 	}
 	if c.chance(0.25) {
 		c.backUp(c.upTo(2 * within))

@@ -51,7 +51,7 @@ func newErasures() erasures {
 // erase covers each EUI that a meter may have been listed under. The meter may be imported again.
 func (k *cohort) erase(some []*resident) {
 	some = slices.DeleteFunc(slices.Clone(some[:min(len(some), k.about(1, 16))]), func(r *resident) bool { return r.row == nil && len(r.replaced) > 0 })
-	if !k.third || len(some) == 0 {
+	if len(some) == 0 {
 		return
 	}
 	request, covered := &api.RemoveMetersRequest{}, map[*transmission]int{}
@@ -63,7 +63,7 @@ func (k *cohort) erase(some []*resident) {
 		k.tell(r.session, "erasure begins")
 		k.postpone(r.session)
 		for _, tx := range r.inOrder {
-			if tx.copies > 0 && !tx.resent && (tx.judged == tx.copies || k.startedAtFifth() && tx.allAcked()) { // so no copy is on its way
+			if tx.copies > 0 && !tx.resent && (tx.judged == tx.copies || tx.allAcked()) { // so no copy is on its way
 				covered[tx] = tx.copies
 			}
 		}
@@ -175,7 +175,7 @@ func (tx *transmission) allAcked() bool {
 // datedBefore reports whether every copy that a node can have had so far bears an earlier time, by any node's clock.
 func (c *cluster) datedBefore(tx *transmission, on time.Duration) bool {
 	const rounding = 2 * ms
-	return c.startedAtFifth() && len(tx.offers) > 0 && !slices.ContainsFunc(tx.offers, func(o *offer) bool {
+	return len(tx.offers) > 0 && !slices.ContainsFunc(tx.offers, func(o *offer) bool {
 		return o.guessed || o.latestDate(c.calendar())+2*c.worstSkew+rounding >= on
 	})
 }

@@ -7,47 +7,15 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/loop"
-	"fernmoor.example/reweave/internal/server/hosted"
-	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
-
-// A client gives up on a refusal, and tries another node after an answer that this one cannot tell.
-func TestNodeWithAnOldTopologyDoesNotCallAnUpgradeUnfinished(t *testing.T) {
-	scenario(t, 33, func(s *shape) { s.nodes, s.shards, s.level = 3, 1, levels.Second }, func(c *cluster) {
-		m := c.anyMachine()
-		old := proto.CloneOf(c.topology())
-		old.Version, old.Level = 1, levels.Second
-		m.kill()
-		m.restore(fake.Image{})
-		c.do("a disk from before the upgrade", func() {
-			c.check(hosted.Bootstrap(c.clients, m.disk.Mount(c.clients), dataDir, m.id, old, m.storageKeys()...))
-			m.disk.Kill()
-		})
-		c.isolate(m, true, true)
-		m.start()
-		c.wait(time.Second)
-		lodger := &meter{eui: 1 << 32, session: c.newSession()}
-		lodger.session.Profile = frame.Full
-		c.do("an import", func() {
-			_, err := api.NewAdminClient(channel{c.clients, m.id, operator}).PutMeters(c.ctx, &api.PutMetersRequest{Meters: []*api.Meter{lodger.listing()}})
-			if status.Code(err) != codes.Unavailable {
-				c.fail("node %d answered %v", m.id, err)
-			}
-		})
-		c.heal()
-		c.settle()
-	})
-}
 
 // One node hears first that the upgrade is final, and its commands may reach a leader before that news does.
 func TestNoCallIsRefusedByAShardThatHasYetToHearOfTheUpgrade(t *testing.T) {
-	scenario(t, 10, func(s *shape) { s.nodes, s.shards, s.level, s.rate = 4, 4, levels.Fourth, 1 }, func(c *cluster) {
+	scenario(t, 10, func(s *shape) { s.nodes, s.shards, s.level, s.rate = 4, 4, levels.Previous, 1 }, func(c *cluster) {
 		request, final := &api.FindMetersRequest{ExternalIds: strings.Fields("a b c d e f g h i j k l")}, false
 		for _, m := range c.active() {
 			c.clients.Go(func() {

@@ -8,7 +8,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/lab/sim"
@@ -85,11 +84,8 @@ var profiles = []struct {
 	{frame.Strong, api.Profile_PROFILE_STRONG}, {frame.Spread, api.Profile_PROFILE_SPREAD}, {frame.Full, api.Profile_PROFILE_FULL},
 }
 
-// anyProfile leaves out the first so many. A cluster that starts at level 2 has no full frames.
+// anyProfile leaves out the first so many.
 func (c *cluster) anyProfile(skip int) frame.Profile {
-	if c.level == levels.Second {
-		return pick(c, profiles[skip:len(profiles)-1]...).frame
-	}
 	return pick(c, profiles[skip:]...).frame
 }
 
@@ -103,9 +99,7 @@ func (c *cluster) newSession() frame.Session {
 		Addr: c.newAddr(), Profile: c.anyProfile(0), Usual: frame.Header{Port: 2, Confirmed: c.chance(0.2), ADR: c.chance(0.5)},
 		NwkSKey: frame.Key(c.randomBytes(16)), AppSKey: frame.Key(c.randomBytes(16)), Version: 1,
 	}
-	if c.startedAtFifth() {
-		s.Version += s.NwkSKey[0] % 2
-	}
+	s.Version += s.NwkSKey[0] % 2
 	return s
 }
 
@@ -195,7 +189,7 @@ func (c *cluster) rejoin(m *meter, late time.Duration) {
 	c.see("meter: rejoins")
 	m.session, m.fcnt, m.unknown = c.newSession(), 0, true
 	for _, tx := range m.sent {
-		c.replacedOfFleet = append(c.replacedOfFleet, perishable{tx, c.calendar() + c.grace()})
+		c.replacedOfFleet = append(c.replacedOfFleet, perishable{tx, c.calendar() + graceFor})
 	}
 	m.sent = nil
 	c.chores.Go(func() {
@@ -208,7 +202,7 @@ func (c *cluster) rejoin(m *meter, late time.Duration) {
 		for i, tx := range m.early {
 			if c.keptBytes == 0 || tx.profile != frame.Plain || i < sure && !slices.Contains(refused, tx) {
 				c.history.Settleable(c.wall(), tx.origin)
-				if c.startedAtFifth() && tx.profile != frame.Plain { // its keys have come, so it must not expire
+				if tx.profile != frame.Plain { // its keys have come, so it must not expire
 					c.keptOfFleet = slices.DeleteFunc(c.keptOfFleet, func(f perishable) bool { return f.transmission == tx })
 				}
 			}

@@ -3,7 +3,6 @@ package simulation
 import (
 	"slices"
 
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/server/hosted"
 )
@@ -20,9 +19,6 @@ func (c *cluster) excuseLostPlaces(in hosted.Inspection, admitted bool) {
 		admitted, c.replicas.forgottenAtSeal = true, slices.Delete(c.replicas.forgottenAtSeal, i, i+1)
 	}
 	sure := uint64(ringCounters)
-	if c.level != 0 && c.level < levels.Fourth {
-		sure = windowCounters
-	}
 	_, isForgotten := in.State.ForgottenCounters()
 	for _, s := range c.sessions {
 		if s.lastEUI == 0 && s.row == nil || s.first+sure >= s.top {

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/hosted"
 	"fernmoor.example/reweave/internal/store/feed"
@@ -37,7 +36,7 @@ type replicas struct {
 	flatOutAt map[int]time.Duration
 	// stillOwes says which shards are hours behind. It is empty until one has been for longer than is usual.
 	stillOwes map[int]bool
-	// forgotten is the most open counters that any replica has counted as closed for want of room. At level 2, a restart loses that count.
+	// forgotten is the most open counters that any replica has counted as closed for want of room.
 	forgotten uint64
 	// forgottenAtSeal has the children whose parent closed some in its last entry, until their own first.
 	forgottenAtSeal []uint32
@@ -134,7 +133,7 @@ func (c *cluster) checkState(in hosted.Inspection) {
 	if err := in.State.Check(); err != nil {
 		c.fail("broken: at index %d of shard %d: %v", in.Index, in.Shard, err)
 	}
-	if k := in.State.Kept(); c.level != levels.Second && k.Added != k.Waiting+k.Delivered+k.Duplicates+k.Expired {
+	if k := in.State.Kept(); k.Added != k.Waiting+k.Delivered+k.Duplicates+k.Expired {
 		c.fail("lost: at index %d of shard %d, the kept frames do not add up: %+v", in.Index, in.Shard, k)
 	} else if k.Oldest > keptFor+max(keptOvertime, k.Behind)+time.Hour {
 		c.fail("at index %d of shard %d, a frame has been kept for %v", in.Index, in.Shard, k.Oldest)

@@ -13,7 +13,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
@@ -24,12 +23,10 @@ const (
 	keptFor, graceFor, rowLasts = 72 * time.Hour, 7 * 24 * time.Hour, 72 * time.Hour
 	// keptOvertime is how much longer frames may be kept while some have yet to be tried.
 	keptOvertime = 2 * time.Hour
-	// earlyGraceFor is all that a session is sure of if it was replaced before the upgrade was final.
-	earlyGraceFor = 24 * time.Hour
 	// clockSlack is how far a shard's clock may be ahead of the calendar, by elections.
 	clockSlack = time.Minute
 	// windowCounters below a meter's latest stay open without room in any table.
-	// So do ringCounters, in a cluster that began at the fourth level.
+	// So do ringCounters.
 	windowCounters, ringCounters = 128, 704
 	// A frame at most plainStep ahead needs no second one to bear out its counter.
 	plainStep = 32
@@ -79,10 +76,8 @@ type session struct {
 	otherRowEndedAt time.Duration
 	// topAtRemoval is where a tombstone would have it, after so many removals.
 	topAtRemoval, removals uint64
-	// closesOnRemoval says that it has been erased, or removed below level 5, so that a tombstone closes its unused counters too.
+	// closesOnRemoval says that it has been erased, so that a tombstone closes its unused counters too.
 	closesOnRemoval bool
-	// removedEarly says that it was removed at level 2, which lacks the mends of that, and has not been put since.
-	removedEarly bool
 	// suspended says that it may be, since it was last put with another AppSKey. From suspendedAt, if that is not 0, it surely is.
 	suspended   bool
 	suspendedAt time.Duration
@@ -151,7 +146,7 @@ func (s *session) mayHaveKept(tx *transmission) bool {
 
 // mayExpire reports whether a frame that was heard three days ago can have waited in vain for so long.
 func (c *cluster) mayExpire(s *session, tx *transmission) bool {
-	if !c.startedAtFifth() || s.closedAt == 0 || tx.heardAt <= s.closedAt || s.disturbed || s.reflashed || tx.profile == frame.Plain {
+	if s.closedAt == 0 || tx.heardAt <= s.closedAt || s.disturbed || s.reflashed || tx.profile == frame.Plain {
 		return s.mayHaveKept(tx)
 	}
 	// Its keys have been right all along, so only a counter that is not expected makes it wait.
@@ -209,7 +204,7 @@ func (c *cluster) newFrame(s *session) *transmission {
 }
 
 // beforePut must come before a call that may list a session, and afterPut once that has succeeded.
-// Only the import of a meter that is not known closes counters, and from level 5 on only if it is a handover.
+// Only the import of a meter that is not known closes counters, and only if it is a handover.
 func (c *cluster) beforePut(s *session, row *api.Meter, known bool) {
 	if s.lastEUI == 0 {
 		s.overtaken = slices.DeleteFunc(slices.Clone(s.inOrder), func(tx *transmission) bool { return tx.fcnt >= row.NextFcnt || tx.stored })
@@ -226,13 +221,13 @@ func (c *cluster) beforePut(s *session, row *api.Meter, known bool) {
 }
 
 func (c *cluster) closeBelow(s *session, row *api.Meter) {
-	if !row.Handover && c.fifth {
+	if !row.Handover {
 		if len(s.overtaken) > 0 {
 			c.see("meter: is first imported past frames that stations hold")
 		}
 		return
 	}
-	s.closedBelow, s.disturbed = uint64(row.NextFcnt), s.disturbed || !row.Handover // its shard may be at level 5 already
+	s.closedBelow, s.disturbed = uint64(row.NextFcnt), s.disturbed || !row.Handover
 	for _, tx := range s.overtaken {
 		if !tx.forgone {
 			c.forgo("its counter was imported as used", tx)
@@ -262,10 +257,6 @@ func (c *cluster) afterPut(s *session) {
 	if s.removedAt > 0 && s.closesOnRemoval && (c.sweeping.After > 0 || c.calendar()-cmp.Or(s.otherRowEndedAt, s.removedAt) > rowLasts-clockSlack) {
 		c.forgoWhere("a tombstone has closed its counter", s, func(tx *transmission) bool { return uint64(tx.fcnt) < s.topAtRemoval })
 	}
-	if s.removedEarly {
-		c.forgoWhere("it was sent before the end of a removal at level 2", s, everyFrame)
-		s.removedEarly = false
-	}
 	if frame.Key(s.row.AppSKey) == s.AppSKey {
 		s.keyRightAt = cmp.Or(s.keyRightAt, c.calendar())
 	}
@@ -283,7 +274,7 @@ func (c *cluster) afterPut(s *session) {
 // beforeRemoval and afterRemoval go round a call that removes a session's meter.
 func (c *cluster) beforeRemoval(s *session) {
 	c.tell(s, "removal begins")
-	s.removedAt, s.closesOnRemoval = c.calendar(), s.closesOnRemoval || !c.fifth || c.erasures.begun[s.eui] || c.erasures.begun[s.eui|mistyped]
+	s.removedAt, s.closesOnRemoval = c.calendar(), s.closesOnRemoval || c.erasures.begun[s.eui] || c.erasures.begun[s.eui|mistyped]
 	c.postpone(s)
 }
 
@@ -294,32 +285,23 @@ func (c *cluster) postpone(s *session) {
 	}
 }
 
-// beforeSuspension relies on the sixth level, and on room for the renewal of kept frames.
+// beforeSuspension relies on room for the renewal of kept frames.
 func (c *cluster) beforeSuspension(s *session) {
 	was := s.disturbed
-	if c.postpone(s); (c.level == 0 || c.level >= levels.Sixth) && c.keptBytes == 0 {
+	if c.postpone(s); c.keptBytes == 0 {
 		s.disturbed, s.doubted = was, true
 	}
 }
 
-func (c *cluster) afterRemoval(s *session, wasFinal bool) {
-	s.removedEarly = s.removedEarly || !wasFinal
+func (c *cluster) afterRemoval(s *session) {
 	c.names[record.SessionID(s.row)].goneAt = c.calendar()
 	s.row, s.topAtRemoval, s.removals = nil, s.top, s.removals+1
 }
 
 // beforeReplacement must come before a later session may be listed.
 func (c *cluster) beforeReplacement(s *session) {
-	s.replacedAt, s.grace = c.calendar(), c.grace()
+	s.replacedAt, s.grace = c.calendar(), graceFor
 	s.mayBeHeard = slices.ContainsFunc(s.inOrder, func(tx *transmission) bool { return !tx.delivered })
-}
-
-// grace is how long a session that is replaced now is sure to be accepted.
-func (c *cluster) grace() time.Duration {
-	if c.fourth {
-		return graceFor
-	}
-	return earlyGraceFor
 }
 
 // graceOverBy is the latest end of the grace in which a replaced session had its last reading, or else of its first.
@@ -347,7 +329,7 @@ func (c *cluster) lapse(s *session) {
 	s.disturbed, s.ended = true, true
 	c.forgoWhere("its session was replaced long ago", s, func(tx *transmission) bool {
 		const longestWait = 40 * 24 * time.Hour // that a batch can give
-		owed := c.startedAtFifth() && (!s.wide() || tx.profile != frame.Plain && !s.reflashed) && !c.erasures.covers(s.eui, tx.spooledOn) && tx.spooledOn > 0 && tx.copies == 0 && c.calendar()-tx.spooledOn < longestWait
+		owed := (!s.wide() || tx.profile != frame.Plain && !s.reflashed) && !c.erasures.covers(s.eui, tx.spooledOn) && tx.spooledOn > 0 && tx.copies == 0 && c.calendar()-tx.spooledOn < longestWait
 		tx.dated = tx.dated || owed
 		return !owed
 	})
@@ -446,7 +428,7 @@ type garbled struct {
 func (s *session) ungarble(shard uint32, r *api.Reading, first bool) bool {
 	wrong := (&frame.Session{Addr: s.Addr, AppSKey: *s.wrongKey}).KeyStream(uint8(r.GetFport()))
 	ciphertext, fingerprint := slices.Clone(r.Payload), wrong.Fingerprint()
-	if wrong.XOR(ciphertext, r.Fcnt); !bytes.Equal(ciphertext, r.Ciphertext()) || !bytes.HasPrefix(fingerprint[:], r.AppSKeyFingerprint) { // level 2 names no key
+	if wrong.XOR(ciphertext, r.Fcnt); !bytes.Equal(ciphertext, r.Ciphertext()) || !bytes.HasPrefix(fingerprint[:], r.AppSKeyFingerprint) {
 		return false
 	}
 	given := proto.CloneOf(r)
@@ -484,14 +466,6 @@ func (c *cluster) reviewVerdicts(batch *api.VerdictBatch, askedAt time.Duration)
 func (c *cluster) reviewReason(v *api.Verdict) {
 	if v.Reason != api.Reason_REASON_UNSPECIFIED {
 		c.see(unrecoverable(v.Reason))
-	}
-	// A frame with one of the first counters, of which the shard knows no reading, may be old or from a meter that has restarted.
-	// Below level 5 the shard takes it for a restart, and says so of that meter's old frames until its next reading. At level 2 it guesses more often.
-	const firstCounters = 16
-	if n := c.names[v.Session]; n != nil && !c.startedAtFifth() && v.Reason == api.Reason_REASON_COUNTER_RESET && n.first < firstCounters && n.wide() {
-		if c.level == levels.Second || n.first < n.closedBelow || n.topAtRemoval > 0 || c.limits.UsualGaps+c.limits.GapsOfOneSession > 0 {
-			c.history.Restarted(n.eui)
-		}
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/loop"
 )
@@ -104,7 +103,7 @@ func (c *cluster) runTo(step splitStep, times int, limit time.Duration) bool {
 
 // maybeSplit may begin some splits, and return at one of their steps, so that the next fault falls just there.
 func (c *cluster) maybeSplit() bool {
-	if c.splits == 0 || c.topology().Level < levels.Third || c.chance(0.25) {
+	if c.splits == 0 || c.chance(0.25) {
 		return false
 	}
 	live := slices.Clone(c.shardMap().Live())

@@ -18,9 +18,6 @@ func (c *cluster) mayBeUnread(o *offer) bool {
 		return true
 	}
 	datedOn := o.datedOn
-	if !c.startedAtFifth() { // an erasure then also takes the verdicts that come while earlier copies are held
-		datedOn = 0
-	}
 	if c.erasedAt >= o.heardAt && o.of != nil && c.erasures.covers(o.of.eui, datedOn) {
 		return true
 	}

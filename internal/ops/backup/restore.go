@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -21,7 +20,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
-	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
@@ -44,8 +42,6 @@ type Backup struct {
 	rest    *reader
 	hasDays bool
 	roster  *api.NodeStatus
-	// stopped says that its cluster has done nothing since.
-	stopped bool
 	// These two are only for a scheduled one.
 	keys     []age.Identity
 	erasures *erasureRecords
@@ -78,17 +74,6 @@ func Open(file io.Reader, key age.Identity) (*Backup, error) {
 	return b, err
 }
 
-// OpenStopped begins to read a backup's bare messages, which were made from the disks of a cluster that has stopped for good.
-// Nothing came after them, so the restored cluster needs no witness and no recovery, and puts no reading in doubt.
-func OpenStopped(messages io.Reader, authority *pki.Authority) (*Backup, error) {
-	b, _, err := readHead(&reader{bufio.NewReader(messages), manual}, nil)
-	if err != nil {
-		return nil, err
-	}
-	b.Authority, b.stopped = authority, true
-	return b, nil
-}
-
 func openHead(file io.Reader, keys ...age.Identity) (*Backup, *control.BackupHead, error) {
 	r, err := newReader(file, keys...)
 	if err != nil {
@@ -102,7 +87,9 @@ func readHead(r *reader, keys []age.Identity) (*Backup, *control.BackupHead, err
 	if err := r.read(head); err != nil {
 		return nil, nil, err
 	}
-	if level := head.Topology.GetLevel(); level > levels.Newest {
+	if level := head.Topology.GetLevel(); level < levels.Oldest {
+		return nil, nil, fmt.Errorf("its cluster had not been made final at level %d, and %w", levels.Oldest, levels.ErrTooOld)
+	} else if level > levels.Newest {
 		return nil, nil, fmt.Errorf("its cluster had formats of level %d, and this release reads up to %d", level, levels.Newest)
 	}
 	return &Backup{Taken: time.Unix(head.TakenUnix, 0), Topology: cmp.Or(head.Topology, &api.Topology{}), rest: r, hasDays: head.HasDays, roster: rosterToRestore(head.Roster), keys: keys}, head, nil
@@ -157,7 +144,7 @@ func (b *Backup) Restore(ctx context.Context, dir provision.Dir, places []*api.N
 		places = slices.DeleteFunc(slices.Clone(b.Topology.Nodes), func(n *api.Node) bool { return n.State == api.NodeState_NODE_STATE_REMOVED })
 	}
 	r := &restorer{witnesses: witnesses, backedUp: topology.OwnHistory(b.Topology), nodes: map[uint32]hosted.Restorer{}, listings: listings{maphash.MakeSeed(), map[uint32][]uint64{}}}
-	r.level = levels.Level(topology.LevelOf(b.Topology))
+	r.level = levels.Level(b.Topology.GetLevel())
 	r.Rekeyed, r.Erased, r.Consumers = map[uint64]bool{}, map[uint64]bool{}, map[string]bool{}
 	now := time.Now().Truncate(time.Second)
 	// This second names the restore, so no other may begin in it.
@@ -179,20 +166,17 @@ func (b *Backup) Restore(ctx context.Context, dir provision.Dir, places []*api.N
 	r.takenEra, r.Unnoted = b.eraTaken(ctx)
 	r.Topology.NewestEra = max(r.Topology.NewestEra, r.takenEra)
 	witnesses.name(r.Topology)
-	// This is at any level. No log depends on it, and an earlier release passes over it.
 	r.recovery = &api.Recovery{Name: r.Topology.RestoreSalt, BeganUnix: topology.RestoreOf(r.Topology), BackupUnix: max(b.Taken.Unix(), 1)}
 	for _, w := range witnesses.All {
 		r.recovery.Stored = append(r.recovery.Stored, &api.NamedCount{Name: w.Consumer()})
 		r.rowsEnd = append(r.rowsEnd, map[uint32]uint64{})
 	}
-	if !b.stopped {
-		r.Topology.Recoveries = append(r.Topology.Recoveries, r.recovery)
-	}
+	r.Topology.Recoveries = append(r.Topology.Recoveries, r.recovery)
 	err = dir.FillAtOnce(func(dir provision.Dir, _ string) error {
 		return errors.Join(r.fill(ctx, dir, b), r.close())
 	})
 	// Rehearsals would use up the eras that a JSON number holds. But one era too many costs less than one too few, so the operator must have said so.
-	if err == nil && !b.stopped && b.Purpose != Rehearsal {
+	if err == nil && b.Purpose != Rehearsal {
 		r.Unnoted = errors.Join(r.Unnoted, b.noteRestore(ctx, lastRestore{b.Authority.Cluster(), r.recovery.BeganUnix, r.newestEra}))
 	}
 	return r.Restored, err
@@ -303,10 +287,8 @@ func (r *restorer) restoreShard(ctx context.Context, number int, from *Backup) e
 		return err
 	}
 	defer first.Close()
-	var era uint64
-	if from.stopped {
-		era = shard.Restoring{State: first.State()}.Resume()>>api.EraShift + 1
-	} else if era, err = r.catchUp(ctx, first, uint32(number)); err != nil {
+	era, err := r.catchUp(ctx, first, uint32(number))
+	if err != nil {
 		return err
 	}
 	r.newestEra = max(r.newestEra, era)

@@ -23,7 +23,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
@@ -119,7 +118,7 @@ func (c copier) copyAll(ctx context.Context, head *control.BackupHead) error {
 	if err != nil {
 		return err
 	}
-	head.TakenUnix, head.Roster, head.HasDays = earliestTime(began, statuses).Unix(), rosterOf(statuses), topology.Has(top, levels.BackedUpDays)
+	head.TakenUnix, head.Roster, head.HasDays = earliestTime(began, statuses).Unix(), rosterOf(statuses), true
 	if err := c.out.write(head); err != nil {
 		return err
 	}
@@ -133,10 +132,8 @@ func (c copier) copyAll(ctx context.Context, head *control.BackupHead) error {
 			return fmt.Errorf("shard %d: %w", number, err)
 		}
 	}
-	if head.HasDays {
-		if err := copyDays(ctx, c.out, c.nodes); err != nil {
-			return err
-		}
+	if err := copyDays(ctx, c.out, c.nodes); err != nil {
+		return err
 	}
 	// A shard takes up a level only after its leader's node has.
 	if slices.ContainsFunc(topologies(ctx, c.nodes), func(now *api.Topology) bool { return now.Level > top.Level }) {

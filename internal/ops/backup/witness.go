@@ -11,7 +11,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/topology"
@@ -43,15 +42,11 @@ type Witnesses struct {
 	AcceptRepeats bool
 }
 
-// name begins the history of a restored topology. Below the level that has those, it does so only if a witness
-// comes from one. The upgrade has then been made final once, and that witness would otherwise be refused.
+// name begins the history of a restored topology.
 func (ws Witnesses) name(t *api.Topology) {
-	history, needed := topology.NextHistory(t, rand.Uint64()), topology.Has(t, levels.NamedHistories)
+	history := topology.NextHistory(t, rand.Uint64())
 	for _, w := range ws.All {
 		place, names := w.Place().Clone(), map[uint64]bool{}
-		for shard := range place.Eras {
-			needed = needed || place.History(shard) != 0
-		}
 		place.Adopt(&api.Topology{Histories: append(slices.Clip(t.Histories), history)}) // as its forwarder will
 		for shard := range place.Eras {
 			names[place.History(shard)] = true
@@ -60,9 +55,7 @@ func (ws Witnesses) name(t *api.Topology) {
 			history.Witnesses = append(history.Witnesses, &api.Witness{Consumer: w.Consumer(), Histories: slices.Sorted(maps.Keys(names))})
 		}
 	}
-	if needed {
-		t.Histories = append(slices.Clip(t.Histories), history)
-	}
+	t.Histories = append(slices.Clip(t.Histories), history)
 }
 
 // stores returns the witnesses', by their consumers' names.
@@ -108,12 +101,10 @@ func (r *restorer) catchUp(ctx context.Context, replica hosted.RestoredShard, nu
 	state.TakeUp(r.level)
 	r.endUnlisted(state, number)
 	witnessing := state.Witness(topology.HeardUntilMs(r.recovery), r.stores())
-	if witnessing.Recalls() {
-		for len(r.recovery.BackupEnds) <= int(number) {
-			r.recovery.BackupEnds = append(r.recovery.BackupEnds, 0)
-		}
-		r.recovery.Recalls, r.recovery.BackupEnds[number] = true, end
+	for len(r.recovery.BackupEnds) <= int(number) {
+		r.recovery.BackupEnds = append(r.recovery.BackupEnds, 0)
 	}
+	r.recovery.Recalls, r.recovery.BackupEnds[number] = true, end
 	for _, lag := range state.Lags() {
 		r.Consumers[lag.Name] = true
 	}

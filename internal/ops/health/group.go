@@ -39,14 +39,13 @@ type Group struct {
 	// Furthest is the replica whose totals are newest, or nil if none answered.
 	Furthest *api.ReplicaStatus `json:"-"`
 
-	splitting   bool     // the topology has yet to say that its children serve
-	awaitsLevel bool     // its leader takes no reports at the cluster's
-	elected     bool     // some node is the leader, though it may not be able to serve yet
-	spare       int      // how many of its voters it could lose
-	majority    int      // of its voters, if a replica that could be vouched for has said
-	vouchable   []uint32 // the nodes whose replicas would go on at an operator's word
-	leaving     []uint32 // its leader's voters that are not placed
-	voters      []uint32 // as any replica has them. A node that is marked dead leaves Placed at once, but these only under a leader.
+	splitting bool     // the topology has yet to say that its children serve
+	elected   bool     // some node is the leader, though it may not be able to serve yet
+	spare     int      // how many of its voters it could lose
+	majority  int      // of its voters, if a replica that could be vouched for has said
+	vouchable []uint32 // the nodes whose replicas would go on at an operator's word
+	leaving   []uint32 // its leader's voters that are not placed
+	voters    []uint32 // as any replica has them. A node that is marked dead leaves Placed at once, but these only under a leader.
 }
 
 // longestCommit is well past the wait at which a leader begins to refuse reports, so that a hiccup is no problem.
@@ -74,10 +73,9 @@ func groupsOf(status *api.ClusterStatus) []Group {
 	}
 	leaderTerm := make([]uint64, len(groups))
 	views := make([]map[uint32]*api.ReplicaStatus, len(groups)) // by node
-	roomy, awaitsLevel := map[uint32]bool{}, map[uint32]bool{}
+	roomy := map[uint32]bool{}
 	slowLeaders := map[uint32]uint32{} // by group
 	for _, node := range status.Nodes {
-		awaitsLevel[node.Id] = node.Error == "" && awaitsRaise(node.Level, topology.LevelOf(status.Topology))
 		roomy[node.Id] = node.Error == "" && !node.DiskFull || node.Slow != nil && !node.Slow.DiskFull
 		for _, group := range node.Slow.GetLeads() {
 			slowLeaders[group] = node.Id
@@ -128,11 +126,10 @@ func groupsOf(status *api.ClusterStatus) []Group {
 			fullFollower := slices.ContainsFunc(g.Ready, func(node uint32) bool { return !roomy[node] })
 			roomyFollowers := slices.DeleteFunc(slices.Clone(g.Placed), func(node uint32) bool { return node == g.Leader || !roomy[node] })
 			g.Full = !roomy[g.Leader] || fullFollower && 1+len(roomyFollowers) < quorum.Majority(len(g.Placed))
-			g.awaitsLevel = awaitsLevel[g.Leader]
 		}
 		g.Shut = g.takesReports() && topology.Shut(status.Topology, i)
 		switch {
-		case g.Leader == 0 || g.Shut || g.Full || g.Stalled || g.SplitLost || g.awaitsLevel:
+		case g.Leader == 0 || g.Shut || g.Full || g.Stalled || g.SplitLost:
 			g.State = Unavailable
 		case len(g.Ready) < len(g.Placed) || len(g.leaving) > 0:
 			g.State = Degraded

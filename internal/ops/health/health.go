@@ -96,7 +96,7 @@ type Consumer struct {
 // Assess judges the cluster. Stations that are gone, and a rotation, show only in a status with detail.
 func Assess(status *api.ClusterStatus, now time.Time) Report {
 	r := Report{Version: 1, State: Healthy, Nodes: []Node{}, Groups: groupsOf(status)}
-	r.Level, r.ReadingBytes = topology.LevelOf(status.Topology), topology.ReadingBytes(status.Topology)
+	r.Level, r.ReadingBytes = status.Topology.GetLevel(), topology.ReadingBytes(status.Topology)
 	for _, s := range status.Nodes {
 		r.Nodes = append(r.Nodes, nodeOf(s, status.Topology))
 		r.SecondPass.add(s.SecondPass)
@@ -117,7 +117,7 @@ func Assess(status *api.ClusterStatus, now time.Time) Report {
 	r.Rotation, r.CrowdedZones = rotationOf(status), topology.Crowded(status.Topology)
 	r.TroubledMeters, r.Resending = troubledMeters(status), resendingOf(status, now)
 	traffic := trafficProblems(status, r, now)
-	r.Problems = slices.Concat(levelProblems(r, status), problemsOf(r, status, now), upgradeProblems(r), zoneProblems(r, status.Topology), r.Rotation.problems(), traffic, r.Spools.problems())
+	r.Problems = slices.Concat(problemsOf(r, status, now), upgradeProblems(r), zoneProblems(r, status.Topology), r.Rotation.problems(), traffic, r.Spools.problems())
 	if r.Problems == nil {
 		r.Problems = []Problem{} // a list in JSON too
 	}

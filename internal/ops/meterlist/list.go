@@ -45,8 +45,6 @@ type List struct {
 	Kerlink bool
 	// HasIDs says that some row gives an external id. With SettingsOnly, HasSettings says that some row gives anything.
 	HasIDs, HasSettings bool
-	// HasBareHeader says that some row has a part of the header, and no profile.
-	HasBareHeader bool
 	// With Rules, NoRule counts the good meters that get none, and Untyped has the meters whose rows give no type.
 	NoRule  int
 	Untyped []uint64
@@ -234,7 +232,6 @@ func Check(r io.Reader, d Defaults) (*List, error) {
 		if d.Rules != nil && m.Type == nil {
 			l.Untyped = append(l.Untyped, m.DevEui)
 		}
-		l.HasBareHeader = l.HasBareHeader || m.KeepProfile && !d.SettingsOnly
 		l.digest += sum
 		ids.note(r)
 		l.HasIDs, l.HasSettings = l.HasIDs || m.ExternalId != nil, l.HasSettings || r.hasSettings

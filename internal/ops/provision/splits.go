@@ -7,9 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shardmap"
-	"fernmoor.example/reweave/internal/core/topology"
 )
 
 // Splitting lists the shards whose splits are under way.
@@ -34,10 +32,6 @@ func (o Operator) Split(ctx context.Context, numbers []uint32) ([]uint32, error)
 			return underWay, nil
 		}
 		numbers = shardmap.Numbers(shardmap.Of(t).Live())
-	}
-	// An earlier release would take the change for an empty one.
-	if !topology.Has(t, levels.Splits) {
-		return nil, topology.ErrSplitNotFinal
 	}
 	_, err = o.Admin.ChangeTopology(ctx, &api.TopologyChange{Change: &api.TopologyChange_Split{Split: &api.Split{Shards: numbers}}})
 	return slices.Compact(slices.Sorted(slices.Values(numbers))), err

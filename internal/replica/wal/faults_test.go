@@ -31,7 +31,7 @@ func newRig(t *testing.T) *rig {
 	r := &rig{Disk: fake.New(1)}
 	r.opts = Options{
 		FS: r.Mount(loop.System), SegmentSize: 4096, Logger: slog.New(slog.NewTextHandler(&r.logged, nil)),
-		Keys: seal.NewKeyring([]seal.Key{{1}}, func() bool { return true }, rand.Uint64),
+		Keys: seal.NewKeyring([]seal.Key{{1}}, rand.Uint64),
 	}
 	check(t, vfs.MakeDir(r.opts.FS, "/log"))
 	l := r.mustOpen(t)

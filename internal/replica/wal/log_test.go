@@ -53,7 +53,7 @@ func TestKeepsWhatIsNotReleased(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		dir, err := os.MkdirTemp(root, "")
 		check(t, err)
-		keys := seal.NewKeyring(nil, func() bool { return true }, rand.Uint64)
+		keys := seal.NewKeyring(nil, rand.Uint64)
 		l, _ := openWith(t, dir, keys)
 		defer func() { check(t, l.Close()) }()
 		var all []record

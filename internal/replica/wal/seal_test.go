@@ -28,7 +28,7 @@ func holds(t *testing.T, dir string, secret []byte) bool {
 
 func TestNoFileShowsARecordOnceTheOutdatedSegmentsAreReleased(t *testing.T) {
 	dir, secret := t.TempDir(), []byte("sixteen byte key")
-	keys := seal.NewKeyring(nil, func() bool { return true }, rand.Uint64)
+	keys := seal.NewKeyring(nil, rand.Uint64)
 	l, _ := openWith(t, dir, keys)
 	var last record
 	for range 100 { // which leaves spares full of them
@@ -55,7 +55,7 @@ func TestNoFileShowsARecordOnceTheOutdatedSegmentsAreReleased(t *testing.T) {
 		t.Error("a file still shows a record")
 	}
 
-	for _, others := range []*seal.Keyring{nil, seal.NewKeyring([]seal.Key{{2}}, func() bool { return true }, rand.Uint64)} {
+	for _, others := range []*seal.Keyring{nil, seal.NewKeyring([]seal.Key{{2}}, rand.Uint64)} {
 		if _, err := Open(dir, Options{SegmentSize: 512, Keys: others, Logger: slog.Default()}, nil); !errors.Is(err, seal.ErrNoKey) {
 			t.Errorf("opening it without its key: %v", err)
 		}

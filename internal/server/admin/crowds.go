@@ -9,10 +9,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/levels"
-	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/core/verify"
-	"fernmoor.example/reweave/internal/loop"
 )
 
 // checkCrowds refuses the split of a live shard whose children would be too small for one of its addresses.
@@ -23,24 +20,10 @@ func (s Service) checkCrowds(ctx context.Context, number uint32) error {
 	}
 	_, oneIn := shards.Range(int(number))
 	most := verify.MostAtOneAddress(2 * oneIn)
-	if most == verify.MostAtOneAddress(oneIn) || !topology.Has(s.Layout.Get(), levels.SmallCrowds) {
+	if most == verify.MostAtOneAddress(oneIn) {
 		return nil
 	}
 	return s.refuseCrowd(ctx, number, most, "the children of shard")
-}
-
-// checkOldCrowds refuses to raise the level while more meters share an address than their shard can vouch for.
-// Earlier levels allowed that, and let their plain frames expire.
-func (s Service) checkOldCrowds(ctx context.Context, to levels.Level) error {
-	shards := s.Router.Shards().Map
-	all, ctx := loop.WithGroup(ctx, s.Process)
-	for _, number := range shards.Live() {
-		_, oneIn := shards.Range(number)
-		if most := verify.MostVouchedFor(oneIn); most < verify.MostVouchedFor(1) && to.Has(levels.SmallCrowds) {
-			all.Try(func() error { return s.refuseCrowd(ctx, uint32(number), most, "shard") })
-		}
-	}
-	return all.Wait()
 }
 
 func (s Service) refuseCrowd(ctx context.Context, number uint32, most int, who string) error {

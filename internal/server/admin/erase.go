@@ -43,7 +43,7 @@ func (s Service) EraseMeters(ctx context.Context, r *api.RemoveMetersRequest) (*
 			return s.recordErasure(ctx, record)
 		}
 	}
-	response, err := underTicket(ctx, s, r.Ticket, func(g registry.Registry) (*api.RemoveMetersResponse, error) {
+	response, err := underTicket(s, r.Ticket, func(g registry.Registry) (*api.RemoveMetersResponse, error) {
 		g.Reached, g.Erasing = s.reached, erasing
 		return g.EraseMeters(ctx, r)
 	})

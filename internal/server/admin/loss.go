@@ -10,7 +10,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/pki"
@@ -33,10 +32,8 @@ func (s Service) AcceptLoss(ctx context.Context, r *api.AcceptLossRequest) (*api
 	if err := topology.CheckSurvivors(cluster, r.LostNodes); err != nil { // the code gives nodes that have just started time to meet
 		return nil, status.Errorf(codes.Unavailable, "nothing was done, since %v", err)
 	}
-	if topology.Has(cluster.Topology, levels.NamedHistories) {
-		if err := s.beginHistory(ctx, cluster, groups); err != nil {
-			return nil, err
-		}
+	if err := s.beginHistory(ctx, cluster, groups); err != nil {
+		return nil, err
 	}
 	if metadata := topology.MetadataGroup(cluster.Topology); slices.Contains(groups, uint32(metadata)) && topology.Lost(cluster, metadata) {
 		var err error

@@ -1,18 +1,15 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/registry"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/topology"
@@ -27,28 +24,11 @@ func (s Service) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.P
 	if err := s.checkFormats(r.Meters); err != nil {
 		return nil, err
 	}
-	return underTicket(ctx, s, r.Ticket, func(g registry.Registry) (*api.PutMetersResponse, error) {
+	return underTicket(s, r.Ticket, func(g registry.Registry) (*api.PutMetersResponse, error) {
 		g.AddLengths, g.Reached = s.addLengths, s.reached
 		g.OnAppKeyChange, g.Recovery = s.logAppKeyChange, topology.Reimporting(s.Layout.Get())
-		if top := s.Layout.Get(); topology.Recovering(top) != nil && !topology.Has(top, levels.OpenFirstImports) {
-			return putLeavingOpen(ctx, g, r)
-		}
 		return g.PutMeters(ctx, r)
 	})
-}
-
-// putLeavingOpen puts meters from the counter 0, and then moves them on. Below the fifth level, a new meter's
-// lower counters would otherwise be closed to the frames that a shut cluster has left at the stations.
-func putLeavingOpen(ctx context.Context, g registry.Registry, r *api.PutMetersRequest) (*api.PutMetersResponse, error) {
-	fromZero := proto.CloneOf(r)
-	for _, m := range fromZero.Meters {
-		if !m.Handover {
-			m.NextFcnt = 0
-		}
-	}
-	response, err := g.PutMeters(ctx, fromZero)
-	_, movedErr := g.PutMeters(ctx, r) // also after a refusal of some, which stores the rest
-	return response, cmp.Or(movedErr, err)
 }
 
 // RemoveMeters implements api.AdminServer.
@@ -57,7 +37,7 @@ func (s Service) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) (
 		return nil, err
 	}
 	dateDisabling(r, s.Layout.Get())
-	return underTicket(ctx, s, r.Ticket, func(g registry.Registry) (*api.RemoveMetersResponse, error) {
+	return underTicket(s, r.Ticket, func(g registry.Registry) (*api.RemoveMetersResponse, error) {
 		g.Reached = s.reached
 		return g.RemoveMeters(ctx, r)
 	})
@@ -67,7 +47,7 @@ func (s Service) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) (
 func (s Service) GetMeter(ctx context.Context, r *api.GetMeterRequest) (*api.MeterInfo, error) {
 	g := registry.Registry{Shards: s.Router.Shards(), NowMs: s.Process.Wall().UnixMilli()}
 	info, err := g.GetMeter(ctx, r)
-	if err == nil && topology.Has(s.Layout.Get(), levels.ExternalIDs) {
+	if err == nil {
 		info.ExternalId, err = g.ExternalIDOf(ctx, r.DevEui)
 	}
 	return info, err
@@ -86,7 +66,7 @@ func (s Service) ConfigureMeters(ctx context.Context, r *api.PutMetersRequest) (
 	if err := s.checkFormats(r.Meters); err != nil {
 		return nil, err
 	}
-	return underTicket(ctx, s, r.Ticket, func(g registry.Registry) (*api.ConfigureMetersResponse, error) {
+	return underTicket(s, r.Ticket, func(g registry.Registry) (*api.ConfigureMetersResponse, error) {
 		g.AddLengths, g.Reached = s.addLengths, s.reached
 		return g.ConfigureMeters(ctx, r)
 	})

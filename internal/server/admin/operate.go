@@ -12,7 +12,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
@@ -31,9 +30,6 @@ func (s Service) changeTopology(ctx context.Context, change *api.TopologyChange)
 	if _, err := proto.Marshal(change); err != nil { // unlike the API's codec, this refuses text that is not UTF-8
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	if err := checkRoles(s.Layout.Get(), change); err != nil {
-		return nil, err
-	}
 	if err := s.checkSplit(ctx, change); err != nil {
 		return nil, err
 	}
@@ -44,9 +40,9 @@ func (s Service) changeTopology(ctx context.Context, change *api.TopologyChange)
 		return nil, err
 	}
 	command := &control.Command{Op: &control.Command_Change{Change: change}}
-	if level := change.GetFinalize(); level > topology.LevelOf(s.Layout.Get()) {
-		if err := s.prepareRaise(ctx, level); err != nil {
-			return nil, err
+	if level := change.GetFinalize(); level > s.Layout.Get().GetLevel() {
+		if err := topology.CheckRaise(s.clusterStatus(ctx, &api.StatusRequest{}), level); err != nil {
+			return nil, status.Error(codes.FailedPrecondition, err.Error())
 		}
 		command.Op = &control.Command_Raise{Raise: level}
 	} else if level != 0 {
@@ -80,21 +76,6 @@ func (s Service) awaitSpread(ctx context.Context, top *api.Topology) {
 			}
 		}
 	}
-}
-
-// prepareRaise names a restored cluster that has no name, since every node answers now.
-func (s Service) prepareRaise(ctx context.Context, level uint32) error {
-	cluster := s.clusterStatus(ctx, &api.StatusRequest{})
-	if err := topology.CheckRaise(cluster, level); err != nil {
-		return status.Error(codes.FailedPrecondition, err.Error())
-	}
-	if err := s.checkOldCrowds(ctx, levels.Level(level)); err != nil {
-		return err
-	}
-	if topology.Has(&api.Topology{Level: level}, levels.NamedHistories) && topology.Unnamed(cluster.Topology) {
-		return s.beginHistory(ctx, cluster, nil)
-	}
-	return nil
 }
 
 // checkSpare refuses to bar a node, if one is named, whose disk some group may need. The code has clients wait out an election.

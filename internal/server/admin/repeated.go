@@ -7,7 +7,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/topology"
 )
 
@@ -56,7 +55,7 @@ func settleErasure(r *api.RemoveMetersRequest, top *api.Topology, now time.Time)
 		if err := settleTime(r, top, now); err != nil {
 			return false, err
 		} else if last == restore && !restore.Finished {
-			return r.AtUnixMs <= topology.HeardUntilMs(last) && topology.Has(top, levels.DatedErasures), nil
+			return r.AtUnixMs <= topology.HeardUntilMs(last), nil
 		}
 	}
 	switch undone := r.AtUnixMs <= topology.HeardUntilMs(last); {
@@ -66,9 +65,6 @@ func settleErasure(r *api.RemoveMetersRequest, top *api.Topology, now time.Time)
 	case !undone:
 		return false, status.Errorf(codes.InvalidArgument, "nothing has been undone since %s, so there is nothing of %s to repeat: check that time and its zone, or give 'now' for a new erasure",
 			time.Unix(last.BeganUnix, 0).UTC().Format(time.RFC3339), at.UTC().Format(time.RFC3339))
-	case !topology.Has(top, levels.DatedErasures):
-		return false, status.Error(codes.FailedPrecondition, "nothing was changed, since the erasure would also take what was heard after that time: "+
-			"run 'reweave cluster finalize' first, or give 'now' to erase all")
 	}
 	r.AtUnixMs = min(r.AtUnixMs, now.UnixMilli())
 	return true, nil

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
 )
 
 func TestARemovalHasATimeOnlyAfterARestore(t *testing.T) {
@@ -42,9 +41,9 @@ func TestARemovalHasATimeOnlyAfterARestore(t *testing.T) {
 
 func TestARepeatedErasureSparesWhatIsLater(t *testing.T) {
 	now := time.Unix(1_800_000_000, 0)
-	after := func(level levels.Level, r *api.Recovery) *api.Topology {
+	after := func(r *api.Recovery) *api.Topology {
 		r.BeganUnix = now.Add(-10 * time.Minute).Unix()
-		return &api.Topology{Level: uint32(level), Recoveries: []*api.Recovery{r}}
+		return &api.Topology{Recoveries: []*api.Recovery{r}}
 	}
 	restore := func(open bool) *api.Recovery {
 		return &api.Recovery{Recalls: true, BackupUnix: now.Add(-time.Hour).Unix(), Finished: open}
@@ -57,15 +56,13 @@ func TestARepeatedErasureSparesWhatIsLater(t *testing.T) {
 		spares, dated bool
 	}{
 		"with no loss":              {&api.Topology{}, lost, codes.InvalidArgument, false, true},
-		"while shut":                {after(levels.Sixth, restore(false)), lost, codes.OK, true, true},
-		"now, while shut":           {after(levels.Sixth, restore(false)), 0, codes.OK, false, true},
-		"while shut, at level 5":    {after(levels.Fifth, restore(false)), lost, codes.OK, false, true},
-		"once open":                 {after(levels.Sixth, restore(true)), lost, codes.OK, true, true},
-		"once open, at level 5":     {after(levels.Fifth, restore(true)), lost, codes.FailedPrecondition, false, true},
-		"before the backup":         {after(levels.Sixth, restore(true)), 2 * time.Hour, codes.InvalidArgument, false, true},
-		"after an accepted loss":    {after(levels.Sixth, &api.Recovery{}), lost, codes.OK, true, true},
-		"since that loss":           {after(levels.Sixth, &api.Recovery{}), 5 * time.Minute, codes.InvalidArgument, false, true},
-		"now, by a clock that lags": {after(levels.Fifth, restore(true)), 20 * time.Second, codes.OK, false, false},
+		"while shut":                {after(restore(false)), lost, codes.OK, true, true},
+		"now, while shut":           {after(restore(false)), 0, codes.OK, false, true},
+		"once open":                 {after(restore(true)), lost, codes.OK, true, true},
+		"before the backup":         {after(restore(true)), 2 * time.Hour, codes.InvalidArgument, false, true},
+		"after an accepted loss":    {after(&api.Recovery{}), lost, codes.OK, true, true},
+		"since that loss":           {after(&api.Recovery{}), 5 * time.Minute, codes.InvalidArgument, false, true},
+		"now, by a clock that lags": {after(restore(true)), 20 * time.Second, codes.OK, false, false},
 	} {
 		r := &api.RemoveMetersRequest{AtUnixMs: now.Add(-test.ago).UnixMilli()}
 		if spares, err := settleErasure(r, test.top, now); status.Code(err) != test.want || spares != test.spares || r.AtUnixMs != 0 != test.dated {

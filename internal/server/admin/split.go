@@ -7,7 +7,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/space"
 )
@@ -16,9 +15,6 @@ import (
 func (s Service) checkSplit(ctx context.Context, change *api.TopologyChange) error {
 	if change.GetSplit() == nil {
 		return nil
-	}
-	if final, err := s.reached(ctx, levels.Third); !final { // the metadata group refuses that
-		return err
 	}
 	if err := space.CheckSplit(s.clusterStatus(ctx, &api.StatusRequest{}), change.GetSplit().Shards); err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())

@@ -117,7 +117,7 @@ func (n *Node) Status(r *api.StatusRequest) *api.NodeStatus {
 	s := &api.NodeStatus{
 		Id: n.ID, Ready: n.Assessment().Ready, Version: release.Version(), UptimeS: n.Process.Now().Seconds(),
 		DiskFreeBytes: d.Free, DiskTotalBytes: d.Total, DiskFull: d.Full, Alerts: slices.Concat(hosted.Alerts(n.Replicas), n.notices()),
-		StationConnections: uint32(n.Intake.Streams()), Level: levels.Newest, ClusterLevel: topology.LevelOf(n.Layout.Get()),
+		StationConnections: uint32(n.Intake.Streams()), Level: levels.Newest, ClusterLevel: n.Layout.Get().GetLevel(),
 	}
 	s.NowUnixMs = n.Process.Wall().UnixMilli()
 	s.ReportsAcked, s.ReportsRefused = n.Intake.Counts()

@@ -13,7 +13,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/fitness"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/registry"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/topology"
@@ -77,28 +76,22 @@ func (n *Node) NewConsumerTicket(ctx context.Context) *control.Ticket {
 			if _, has := ticket.Clocks[far]; has || !seen[far].CutOff() || seen[far].Silent <= timing.Cut || !fitness.Hears(alive[via], far) {
 				continue
 			}
-			theirs, _ := peers.Ask(ctx, n.Peers, via, control.PeerClient.GetClocks, &api.GetTicketRequest{}) // release 0.6 gives none
+			theirs, _ := peers.Ask(ctx, n.Peers, via, control.PeerClient.GetClocks, &api.GetTicketRequest{})
 			maps.Copy(ticket.Clocks, theirs.GetClocks())
 		}
 	}
 	return ticket
 }
 
-// underTicket makes a call on meters under its caller's ticket. Until an upgrade is final, one that is taken now stands in for none.
-func underTicket[Response any](ctx context.Context, s Service, given []byte, call func(registry.Registry) (*Response, error)) (*Response, error) {
+// underTicket makes a call on meters under its caller's ticket.
+func underTicket[Response any](s Service, given []byte, call func(registry.Registry) (*Response, error)) (*Response, error) {
 	const maxTicket = 64 << 10
 	ticket := &control.Ticket{}
 	switch {
-	case len(given) == 0 && topology.Has(s.Layout.Get(), levels.RequiredTickets):
-		return nil, status.Error(codes.InvalidArgument, "the call has no ticket, so it could undo a later one: call GetTicket first, and send what it gives")
 	case len(given) == 0:
-		ticket = s.NewTicket(ctx)
+		return nil, status.Error(codes.InvalidArgument, "the call has no ticket, so it could undo a later one: call GetTicket first, and send what it gives")
 	case len(given) > maxTicket || ticket.UnmarshalVT(given) != nil:
 		return nil, status.Error(codes.InvalidArgument, "the ticket is not one that GetTicket gave")
 	}
-	response, err := call(registry.Registry{Shards: s.Router.Shards().Under(ticket, s.Process.Wall())})
-	if len(given) == 0 && status.Code(err) == codes.Aborted {
-		err = status.Error(codes.Unavailable, "another call or a new leader came between this call's steps: try again")
-	}
-	return response, err
+	return call(registry.Registry{Shards: s.Router.Shards().Under(ticket, s.Process.Wall())})
 }

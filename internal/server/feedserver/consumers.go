@@ -12,7 +12,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/pki"
 )
@@ -86,7 +85,7 @@ func (s *Server) Unregister(ctx context.Context, r *api.ConsumerRequest) (*api.C
 	if err := checkName(ctx, r.Name); err != nil {
 		return nil, err
 	}
-	if len(r.Ticket) == 0 && topology.Has(s.cfg.Topology(), levels.RequiredTickets) {
+	if len(r.Ticket) == 0 {
 		return nil, status.Error(codes.InvalidArgument, "the call has no ticket, so it could undo a later one: call GetConsumerTicket first, and send what it gives")
 	}
 	if recovering, err := s.recovering(ctx); err != nil {

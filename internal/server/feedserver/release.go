@@ -8,8 +8,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
-	"fernmoor.example/reweave/internal/core/topology"
 )
 
 // Release implements api.FeedServer.
@@ -27,9 +25,6 @@ func (s *Server) Release(ctx context.Context, r *api.ReleaseRequest) (*api.Relea
 func (s *Server) Doubt(ctx context.Context, r *api.DoubtRequest) (*api.DoubtResponse, error) {
 	if r.Cursor == nil {
 		return nil, status.Error(codes.InvalidArgument, "the request has no cursor")
-	}
-	if !topology.Has(s.cfg.Topology(), levels.SeparateDoubts) {
-		return nil, status.Error(codes.Unimplemented, "it needs format level 6")
 	}
 	if err := s.checkConfirmed(ctx, r.Name, r.Cursor); err != nil {
 		return nil, err

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/loop"
 )
@@ -122,14 +121,13 @@ func (s *Shard) halfDay(clock time.Duration) time.Duration {
 
 // endsSegments takes a state after an entry, and its clock before.
 func (s *Shard) endsSegments(state *shard.State, before time.Duration) bool {
-	return s.halfDay(before) != s.halfDay(state.Clock()) && state.Level().Has(levels.Erasures)
+	return s.halfDay(before) != s.halfDay(state.Clock())
 }
 
 func (s *Shard) endSegments(before time.Duration) {
 	if s.endsSegments(s.state, before) {
 		s.Readings.EndSegment()
 		s.Verdicts.EndSegment()
-		s.packsKept.Store(s.state.Level().Has(levels.RebuiltKept))
 		s.kept.EndSegment()
 	}
 }

@@ -12,7 +12,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/pack"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/space"
@@ -207,22 +206,18 @@ func TestAnEndedSegmentIsPacked(t *testing.T) {
 	}
 }
 
-func TestAnEndedSegmentOfKeptFramesTakesLittleRoomOnceTheUpgradeIsFinal(t *testing.T) {
-	for _, final := range []bool{false, true} {
-		clock := &steppedClock{Process: loop.System}
-		top, cfg := loneCluster(t)
-		if cfg.Process = clock; !final {
-			top.Level = levels.Third
-		}
-		cfg.Layout = must(bootstrap(cfg, top, true))
-		l := startLone(t, cfg)
-		l.run(&control.Command{Op: &control.Command_Ends{Ends: true}})
-		l.inTurn(func() { l.shard.kept.Append(make([]byte, 100)) })
-		clock.passed.Store(int64(endSegmentsEvery))
-		l.run(&control.Command{Op: &control.Command_Ends{Ends: true}})
-		l.inTurn(func() { l.check(l.shard.kept.Capture().Send(io.Discard, 0)) })
-		if size := l.shard.kept.Bytes(); size == 0 || (size <= 32<<10) != final {
-			t.Errorf("with final %t, one frame takes %d bytes", final, size)
-		}
+func TestAnEndedSegmentOfKeptFramesTakesLittleRoom(t *testing.T) {
+	clock := &steppedClock{Process: loop.System}
+	top, cfg := loneCluster(t)
+	cfg.Process = clock
+	cfg.Layout = must(bootstrap(cfg, top, true))
+	l := startLone(t, cfg)
+	l.run(&control.Command{Op: &control.Command_Ends{Ends: true}})
+	l.inTurn(func() { l.shard.kept.Append(make([]byte, 100)) })
+	clock.passed.Store(int64(endSegmentsEvery))
+	l.run(&control.Command{Op: &control.Command_Ends{Ends: true}})
+	l.inTurn(func() { l.check(l.shard.kept.Capture().Send(io.Discard, 0)) })
+	if size := l.shard.kept.Bytes(); size == 0 || size > 32<<10 {
+		t.Errorf("one frame takes %d bytes", size)
 	}
 }

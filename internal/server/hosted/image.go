@@ -8,7 +8,6 @@ import (
 	"math"
 	"slices"
 
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/kept"
@@ -133,7 +132,6 @@ func (s *Shard) removeLeftovers() error {
 }
 
 // holding is what a replica tells the sender of a snapshot, little-endian.
-// Release 0.5 neither sends nor reads ColdBatches.
 type holding struct {
 	ReadingBlocks, VerdictBlocks uint64
 	// The history that it keeps, in bytes. More might not fit its disk.
@@ -211,7 +209,6 @@ func (s *Shard) receiveAround(r io.Reader, state *shard.State, readState func(io
 		func() (err error) { installVerdicts, err = s.Verdicts.Receive(r); return err },
 		func() error { return readState(r) },
 		onlyIf(state.HasKept, func() (err error) {
-			s.packsKept.Store(state.Level().Has(levels.RebuiltKept))
 			installKept, err = s.kept.Receive(r)
 			return err
 		}),

@@ -26,7 +26,7 @@ func TestChildrenRestartFromFilesOfTheirOwnOnceTheirParentsHaveGone(t *testing.T
 	t.Parallel()
 	const meters, frames = 100, 5000
 	top, cfg := loneCluster(t)
-	cfg.Layout, cfg.FeedSegmentBlocks, cfg.Keys = must(bootstrap(cfg, top, true)), 4, keyringFor(top, []seal.Key{{1}}, cfg.Process)
+	cfg.Layout, cfg.FeedSegmentBlocks, cfg.Keys = must(bootstrap(cfg, top, true)), 4, seal.NewKeyring([]seal.Key{{1}}, cfg.Process.Uint64)
 	l := startLone(t, cfg)
 	open := func(number int) *Shard {
 		s := newShard(&Group{env: l.env, number: number})
@@ -43,7 +43,7 @@ func TestChildrenRestartFromFilesOfTheirOwnOnceTheirParentsHaveGone(t *testing.T
 	parent, log, whole := open(5), entry.NewReader().NewWriter(1<<30), codec.Range{Of: 1}
 	commit := func(clock time.Duration, command *control.Command) {
 		log.Command(control.Encode(command))
-		l.check(parent.state.Follow(log.Flush(levels.Third, clock)))
+		l.check(parent.state.Follow(log.Flush(levels.Newest, clock)))
 		parent.kept.Publish()
 	}
 

@@ -10,7 +10,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/topology"
@@ -24,12 +23,8 @@ import (
 
 // Bootstrap writes a node's share of a new cluster to an empty directory.
 func Bootstrap(p loop.Process, files vfs.FS, dir string, id uint32, genesis *api.Topology, keys ...seal.Key) error {
-	_, err := bootstrap(Config{ID: id, Dir: dir, FS: files, Process: p, Keys: keyringFor(genesis, keys, p)}, genesis, true)
+	_, err := bootstrap(Config{ID: id, Dir: dir, FS: files, Process: p, Keys: seal.NewKeyring(keys, p.Uint64)}, genesis, true)
 	return err
-}
-
-func keyringFor(top *api.Topology, keys []seal.Key, p loop.Process) *seal.Keyring {
-	return seal.NewKeyring(keys, func() bool { return topology.Has(top, levels.Encryption) }, p.Uint64)
 }
 
 // bootstrap begins the metadata group, and the shards if asked to.
@@ -60,7 +55,7 @@ type Restorer struct{ env *env }
 // NewRestorer is Bootstrap without the shards, which Receive adds. Of cfg it needs
 // the directory, id, logger, file system and process.
 func NewRestorer(cfg Config, top *api.Topology, keys ...seal.Key) (r Restorer, err error) {
-	cfg.Keys = keyringFor(top, keys, cfg.Process)
+	cfg.Keys = seal.NewKeyring(keys, cfg.Process.Uint64)
 	env := newEnv(cfg)
 	env.Format = frame.FormatOf(int(top.ReadingBytes))
 	if env.Format == nil {
@@ -88,8 +83,7 @@ type RestoredShard struct{ s *Shard }
 // Receive reads a shard's snapshot. The caller closes the result.
 func (r Restorer) Receive(number int, snapshot io.Reader) (RestoredShard, error) {
 	s := newShard(&Group{env: r.env, number: number})
-	state := s.newState()
-	install, err := s.receiveAround(snapshot, state, func(r io.Reader) error { return shard.ReadBackup(state, r) })
+	install, err := s.receive(snapshot)
 	if err != nil {
 		RestoredShard{s}.Close()
 		return RestoredShard{}, err

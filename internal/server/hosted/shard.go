@@ -46,7 +46,6 @@ type Shard struct {
 	SecondPass SecondPass
 	children   atomic.Pointer[[]uint32] // see Children
 	retired    atomic.Bool              // from the historian, once it is sealed
-	packsKept  atomic.Bool              // from the fourth level on
 	unpruned   atomic.Bool              // see Unpruned
 
 	// The one image uses these too. They write through copier, which borrows the node's spare room.
@@ -75,9 +74,9 @@ func newShard(h *Group) *Shard {
 	s := &Shard{Group: h}
 	s.SecondPass.s = s
 	on.Needed = func() uint64 { return s.state.Kept().First }
-	on.Packing, on.Packs = feed.Unpadded{}, s.packsKept.Load
+	on.Packing = feed.Unpadded{}
 	s.kept = feed.New(filepath.Join(dir, "kept"), on)
-	on.Packs, on.Needed = nil, func() uint64 { return s.state.Needed() }
+	on.Needed = func() uint64 { return s.state.Needed() }
 	on.Packing = pack.KeyedReadings{Packing: pack.ReadingPacking}
 	on.Hurried = func() bool { return env.Strained() && !env.disk.Load().Filling }
 	on.History = func() (from, asked uint64) { return s.unexpired().Readings, s.copiedRoom().readings }

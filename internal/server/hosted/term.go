@@ -102,7 +102,7 @@ func (t *term) serve(r routing.Request) {
 		r.Decline() // it was admitted before the loss, or rebuilt from another shard's copies
 	case r.Kind == routing.Store && t.diskFull:
 		r.Reply(routing.EncodeOutcome(intake.Outcome{All: api.RefusalReason_REFUSAL_REASON_DISK_FULL}))
-	case r.Kind == routing.Store && behind, r.Kind == routing.Store && !topology.TakesReports(t.env.Layout.Level()):
+	case r.Kind == routing.Store && behind:
 		r.Reply(routing.EncodeOutcome(intake.Outcome{All: api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE}))
 	case len(t.unsent)+t.leader.Full() > maxUnsent:
 		r.Decline()

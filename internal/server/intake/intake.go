@@ -84,7 +84,6 @@ type Intake struct {
 	door            atomic.Uint32 // a fitness.Door
 	closedLots      atomic.Uint32
 	lengths         atomic.Pointer[lengths]
-	uncertainTimes  atomic.Bool
 	active          atomic.Int32 // streams
 	lost            []uint32     // SetLost's own
 	barred          atomic.Pointer[[]*api.Revocation]

@@ -19,11 +19,7 @@ type heardTime struct {
 	latestMs           int64 // whatever the station says
 	zeroMs             int64 // as in outbox
 	guessed            bool
-	flagged            bool // reports may say that they are uncertain or late
 }
-
-// StoreUncertainTimes lets reports say from now on that their times are guesses, or that they came late. Every node must understand that.
-func (in *Intake) StoreUncertainTimes() { in.uncertainTimes.Store(true) }
 
 func (in *Intake) date(batch *api.ReportBatch, cameAtMs int64, now time.Duration) heardTime {
 	return heardTime{
@@ -32,7 +28,6 @@ func (in *Intake) date(batch *api.ReportBatch, cameAtMs int64, now time.Duration
 		latestMs: in.recall.Load().latestMs(batch, cameAtMs),
 		zeroMs:   cameAtMs - now.Milliseconds(),
 		guessed:  batch.WaitUncertain || batch.WaitedLongerS > mostWaitedLongerS,
-		flagged:  in.uncertainTimes.Load(),
 	}
 }
 
@@ -40,9 +35,9 @@ func (h *heardTime) advance(gapMs int32) { h.waitedMs -= int64(gapMs) }
 
 func (h *heardTime) unixMs() int64 { return min(h.cameAtMs-min(h.waitedMs, mostWaitedMs), h.latestMs) }
 
-func (h *heardTime) uncertain() bool { return h.flagged && (h.guessed || h.waitedMs > mostWaitedMs) }
+func (h *heardTime) uncertain() bool { return h.guessed || h.waitedMs > mostWaitedMs }
 
 // late reports whether its siblings may have come and gone.
 func (h *heardTime) late() bool {
-	return h.flagged && (h.guessed || h.waitedMs > timing.UplinkLag.Milliseconds())
+	return h.guessed || h.waitedMs > timing.UplinkLag.Milliseconds()
 }

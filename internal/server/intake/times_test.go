@@ -14,25 +14,21 @@ import (
 	"fernmoor.example/reweave/internal/core/timing"
 )
 
-func TestAGuessedTimeIsStoredAsSuchOnceEveryNodeUnderstandsThat(t *testing.T) {
+func TestAGuessedTimeIsStoredAsSuch(t *testing.T) {
 	for _, c := range []struct {
-		final, guessed bool
-		longerS        uint32
-		want           bool
+		guessed bool
+		longerS uint32
+		want    bool
 	}{
-		{final: false, guessed: true},
-		{final: true, guessed: true, want: true},
-		{final: true, longerS: mostWaitedLongerS},
-		{final: true, longerS: mostWaitedLongerS + 1, want: true},
+		{guessed: true, want: true},
+		{longerS: mostWaitedLongerS},
+		{longerS: mostWaitedLongerS + 1, want: true},
 	} {
 		r := newRig(t, 1e9)
 		var stored []byte
 		r.cfg.Store = func(_ int, reports []byte, _ func(Outcome)) {
 			reports, _, _ = record.CutDating(reports)
 			stored = append(stored, reports...)
-		}
-		if c.final {
-			r.StoreUncertainTimes()
 		}
 		batch := r.batch(3, 0)
 		batch.WaitUncertain, batch.WaitedLongerS = c.guessed, c.longerS
@@ -75,7 +71,6 @@ func (r *rig) stored(batch *api.ReportBatch) (_ map[uint64]record.Report, fromMs
 func TestEachReportIsStoredWithItsOwnTime(t *testing.T) {
 	for seed := range uint64(200) {
 		r, random := newRig(t, 1e9), rand.New(rand.NewPCG(seed, 0))
-		r.StoreUncertainTimes()
 		least := []int64{0, 3600e3}[seed%2]
 		waits := []int64{least + random.Int64N(5000)}
 		batch := r.batch(1+random.IntN(40), uint32(waits[0]))
@@ -109,7 +104,6 @@ func TestGapsGiveNoTimeThatAWaitCouldNot(t *testing.T) {
 	const reports = 40
 	lastAfter := func(gapMs int32) (last record.Report, waitedMs int64) {
 		r := newRig(t, 1e9)
-		r.StoreUncertainTimes()
 		batch := r.batch(reports, 0)
 		batch.GapsMs = slices.Repeat([]int32{gapMs}, 2*reports)
 		stored, _, _ := r.stored(batch)

@@ -22,7 +22,6 @@ const sendEvery = 2 * time.Second
 type Node struct {
 	Process loop.Process
 	// Counts reports whether the cluster's level has such accounts.
-	Counts  func() bool
 	Shards  func() *shardmap.Map
 	Execute func(ctx context.Context, shard int, command *control.Command) (*control.Result, error)
 }
@@ -61,7 +60,7 @@ func (c *Collector) take() map[int][]*control.LateAnswer {
 	waiting := c.waiting
 	c.waiting = map[uint64][]uint32{}
 	c.mu.Unlock()
-	if len(waiting) == 0 || !c.node.Counts() {
+	if len(waiting) == 0 {
 		return nil
 	}
 	byShard, shards := map[int][]*control.LateAnswer{}, c.node.Shards()

@@ -3,7 +3,6 @@ package layout
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -17,7 +16,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/vfs"
@@ -30,7 +28,7 @@ import (
 //
 // The cluster is the key id of its first authority, and is empty before the first start.
 // A node reads this file before any other, so the version also guards the whole directory: it is
-// the cluster's level from level 3 on, and 1 before. An earlier release stops here, and erases nothing.
+// the cluster's level. A release that cannot serve that stops here, and changes nothing.
 type Layout struct {
 	cfg  Config
 	path string
@@ -41,13 +39,6 @@ type Layout struct {
 	top       atomic.Pointer[api.Topology]
 	unstored  atomic.Bool
 	adopted   chan struct{}
-}
-
-func versionOf(top *api.Topology) byte {
-	if top.Level < levels.Third {
-		return 1
-	}
-	return byte(top.Level)
 }
 
 // Config says whose layout it is, and where.
@@ -95,7 +86,9 @@ func Open(ctx context.Context, cfg Config) (*Layout, error) {
 		}
 		top = cfg.Ask(ctx)
 		loop.Sleep(ctx, l.cfg.Process, 100*time.Millisecond)
-		err = cmp.Or(ctx.Err(), topology.CheckLevel(top.Level))
+		if err = ctx.Err(); err == nil && top.Version > 0 {
+			err = topology.CheckLevel(top.Level)
+		}
 	}
 	if err == nil && joins {
 		err = l.join(top)
@@ -153,7 +146,7 @@ func (l *Layout) save(top *api.Topology) error {
 	if err != nil {
 		return err
 	}
-	data := binary.LittleEndian.AppendUint32([]byte{0, 0, 0, 0, versionOf(top)}, l.cfg.Node)
+	data := binary.LittleEndian.AppendUint32([]byte{0, 0, 0, 0, byte(top.Level)}, l.cfg.Node)
 	data = slices.Concat(data, []byte{byte(len(l.cfg.Cluster))}, l.cfg.Cluster, body)
 	binary.LittleEndian.PutUint32(data, crc32.ChecksumIEEE(data[4:]))
 	if err := vfs.WriteFile(l.cfg.FS, l.path, data); err != nil {
@@ -231,12 +224,7 @@ func (l *Layout) Servers() []string {
 
 // Level returns the level of formats that the cluster has taken up. This node must
 // store and send nothing newer, since any node may go back to a release that reads no more.
-func (l *Layout) Level() uint32 { return topology.LevelOf(l.Get()) }
-
-// Reached returns a function that reports whether the cluster has taken up a level.
-func (l *Layout) Reached(level uint32) func() bool {
-	return func() bool { return l.Level() >= level }
-}
+func (l *Layout) Level() uint32 { return l.Get().GetLevel() }
 
 // Rewrite changes the topology on this node alone, and takes the result only once it is stored.
 // It is for after an accepted loss, so a result that is new overrules whatever the lost nodes have.

@@ -26,7 +26,7 @@ func TestTheTopologyFileIsWholeAndOursOrIsNotUsed(t *testing.T) {
 		return newLayout(Config{FS: vfs.System, Dir: dir, Node: node, Cluster: []byte(cluster), Logger: slog.New(slog.DiscardHandler)})
 	}
 	ours := of(1, "ours")
-	if err := ours.save(&api.Topology{Version: 7, Nodes: []*api.Node{{Id: 1, Address: "host:1"}}}); err != nil {
+	if err := ours.save(&api.Topology{Version: 7, Level: levels.Newest, Nodes: []*api.Node{{Id: 1, Address: "host:1"}}}); err != nil {
 		t.Fatal(err)
 	}
 	if top, err := ours.load(); err != nil || top.Version != 7 {
@@ -57,7 +57,7 @@ func TestTheTopologyFileIsWholeAndOursOrIsNotUsed(t *testing.T) {
 
 func TestTheLastReleaseCanOpenADirectoryOnlyUntilTheUpgradeIsFinal(t *testing.T) {
 	cfg := Config{FS: vfs.System, Dir: t.TempDir(), Node: 1}
-	for level, want := range map[uint32]byte{0: 1, levels.Second: 1, levels.Third: 3, levels.Fourth: 4} {
+	for level, want := range map[uint32]byte{levels.Sixth: 6, levels.Seventh: 7} {
 		l, err := Create(cfg, &api.Topology{Level: level})
 		if err != nil {
 			t.Fatal(err)
@@ -107,14 +107,14 @@ func TestATopologyIsStoredOnceTheDiskHasRoom(t *testing.T) {
 	cfg := Config{Dir: "/", Node: 1, FS: disk.Mount(process), Process: process, Logger: slog.New(slog.DiscardHandler)}
 	var stored []uint64
 	process.Go(func() {
-		l, err := Create(cfg, &api.Topology{Version: 1})
+		l, err := Create(cfg, &api.Topology{Version: 1, Level: levels.Newest})
 		if err != nil {
 			t.Error(err)
 			return
 		}
 		process.Go(func() { l.Run(t.Context()) })
 		disk.Taken = disk.Capacity - disk.Used()
-		l.Adopt(&api.Topology{Version: 2})
+		l.Adopt(&api.Topology{Version: 2, Level: levels.Newest})
 		for range 2 {
 			loop.Sleep(t.Context(), process, 3*time.Second)
 			top, _ := l.load() // an error leaves no version

@@ -4,12 +4,11 @@ import (
 	"context"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/seal"
 )
 
-// openKeyring returns the node's storage keys, which encrypt nothing below the third level.
+// openKeyring returns the node's storage keys.
 //
 // The task keeps them up with the credential. One that was issued anew, and not renewed, may lack the key
 // that the data is under, so the data must move to its key before the node next starts.
@@ -17,7 +16,7 @@ func (n *Node) openKeyring() (_ *seal.Keyring, follow func(context.Context)) {
 	if n.StorageKeys == nil {
 		return nil, func(context.Context) {}
 	}
-	keys := seal.NewKeyring(n.StorageKeys(), n.layout.Reached(levels.Third), n.Process.Uint64)
+	keys := seal.NewKeyring(n.StorageKeys(), n.Process.Uint64)
 	return keys, func(ctx context.Context) {
 		loop.Every(ctx, n.Process, time.Second, func() { keys.Use(n.StorageKeys()) })
 	}

@@ -17,7 +17,6 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/absence"
 	"fernmoor.example/reweave/internal/core/admit"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/space"
@@ -109,13 +108,13 @@ func (n *Node) Open() (err error) {
 		Applied: n.feeds.Applied, Strained: func() bool { return n.intake.Decision().ShortOfCPU }, Keys: keys,
 	}, replica.Config{
 		Transport: transport{n.mesh, n.Network, n.feeds}, Marks: n.Marks, KeepVote: n.KeepVote, Cores: n.Cores, DiskBytes: n.LogSizedFor,
-		Lost: func(peer replica.NodeID) bool { return !n.mesh.Alive(uint32(peer)) }, Final: n.layout.Reached(levels.Third), Fourth: n.layout.Reached(levels.Fourth),
+		Lost: func(peer replica.NodeID) bool { return !n.mesh.Alive(uint32(peer)) }, Final: func() bool { return true }, Fourth: func() bool { return true },
 		RoundTrip: func(peer replica.NodeID) time.Duration {
 			trip, _ := n.mesh.RoundTrip(uint32(peer))
 			return trip
 		},
 		Zone:    func(id replica.NodeID) string { return topology.Find(n.layout.Get(), uint32(id)).GetZone() },
-		GivesUp: func() bool { return topology.Has(n.layout.Get(), levels.NamedHistories) },
+		GivesUp: func() bool { return true },
 		TakenEra: func(group replica.GroupID, empty bool) uint64 {
 			return topology.TakenEra(n.layout.Get(), int(group), empty)
 		},
@@ -153,7 +152,7 @@ func (n *Node) Open() (err error) {
 	n.tasks = append(n.tasks, hosted.Upkeep(n.replicas)...)
 	n.tasks = append(n.tasks, n.pulse.Run, n.feeds.Run, n.watcher.Run, placer.Run, splitter.Run, dropper.Run, steered.FollowFormats, steered.RemindOfRecovery,
 		models.Run, func(ctx context.Context) { loop.Every(ctx, n.Process, time.Second, n.metrics.Look) })
-	n.tasks = append(n.tasks, followKeys, admin.Service{Node: n.admin}.LeaveOldLevels, again.Run, again.MeasureReach, n.layout.Run, func(ctx context.Context) {
+	n.tasks = append(n.tasks, followKeys, again.Run, again.MeasureReach, n.layout.Run, func(ctx context.Context) {
 		n.layout.Seek(ctx, func() bool {
 			return len(n.router.Alive()) == 0 || n.router.Leader(topology.MetadataGroup(n.layout.Get())).Node == 0
 		})
@@ -186,8 +185,7 @@ func (n *Node) openFront() {
 			return g != nil && slices.Equal(g.Reported().Voters, []replica.NodeID{replica.NodeID(n.ID)})
 		},
 	})
-	late := lateanswers.New(lateanswers.Node{Process: n.Process, Shards: n.router.Map, Execute: n.router.Execute,
-		Counts: func() bool { return topology.Has(n.layout.Get(), levels.CountedRetries) }})
+	late := lateanswers.New(lateanswers.Node{Process: n.Process, Shards: n.router.Map, Execute: n.router.Execute})
 	n.tasks = append(n.tasks, late.Run)
 	n.intake = intake.New(intake.Config{
 		Process: n.Process, TimeOfDay: n.mesh.AgreedTime, Format: n.format, Shards: n.router.Map, Cores: max(2, n.Cores), StationRate: n.StationRate, Store: n.router.Store,

@@ -9,7 +9,6 @@ import (
 
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/fitness"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/route"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/server/mesh"
@@ -44,14 +43,6 @@ const distrustAfter, trustAfter = 3, int(10 * time.Second / timing.Watch)
 
 func (l link) distrusted() bool { return l.down >= distrustAfter && l.up < trustAfter }
 
-// relays reports whether a node's release knows mesh.Relayed. That is no stored format, so it need not wait for the upgrade to be final.
-func relays(b *control.Beacon) bool { return b.GetLevel() >= levels.Sixth }
-
-// Older is for a beacon. An end of a cut link cannot see the other end being upgraded, and must choose as the nodes do that can.
-func Older(alive map[uint32]*control.Beacon) []uint32 {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(alive)), func(id uint32) bool { return relays(alive[id]) })
-}
-
 // findReach is for one goroutine.
 func (v *View) findReach(peers []uint32, alive map[uint32]*control.Beacon) {
 	was := v.reach.Load()
@@ -62,7 +53,6 @@ func (v *View) findReach(peers []uint32, alive map[uint32]*control.Beacon) {
 			witnesses := slices.DeleteFunc(slices.Clone(peers), func(id uint32) bool { return !fitness.Hears(alive[id], peer) })
 			// Only a node that hears all the others knows that none lies beyond them.
 			now.common = now.common && (heard || len(witnesses) == 0)
-			witnesses = slices.DeleteFunc(witnesses, func(id uint32) bool { return !relays(alive[id]) || slices.Contains(alive[id].HearsOlder, peer) })
 			switch {
 			case len(witnesses) == 0 && !heard:
 				continue
@@ -77,11 +67,6 @@ func (v *View) findReach(peers []uint32, alive map[uint32]*control.Beacon) {
 	}
 	now.nodes = append(slices.Collect(maps.Keys(now.ways)), v.self)
 	slices.Sort(now.nodes)
-	for id, beacon := range alive {
-		if !relays(beacon) && slices.ContainsFunc(now.nodes, func(other uint32) bool { return other != id && !fitness.Hears(beacon, other) }) {
-			now.common = false
-		}
-	}
 	if !maps.Equal(now.ways, was.ways) {
 		now.changes++
 	}

@@ -6,12 +6,11 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/server/mesh"
 )
 
-// viewOver returns a node's view of five, with some links cut. Nodes in old are of release 0.6.
-func viewOver(self uint32, cuts [][2]uint32, old ...uint32) *View {
+// viewOver returns a node's view of five, with some links cut.
+func viewOver(self uint32, cuts [][2]uint32) *View {
 	heardBy := func(id uint32) []uint32 {
 		return slices.DeleteFunc([]uint32{1, 2, 3, 4, 5}, func(peer uint32) bool {
 			return peer == id || slices.Contains(cuts, [2]uint32{min(id, peer), max(id, peer)})
@@ -19,9 +18,7 @@ func viewOver(self uint32, cuts [][2]uint32, old ...uint32) *View {
 	}
 	alive := map[uint32]*control.Beacon{}
 	for _, peer := range heardBy(self) {
-		if alive[peer] = (&control.Beacon{Level: levels.Sixth, HearsFit: heardBy(peer)}); slices.Contains(old, peer) {
-			alive[peer].Level = levels.Fifth
-		}
+		alive[peer] = &control.Beacon{HearsFit: heardBy(peer)}
 	}
 	v := newView(self, oneShard, mesh.New(mesh.Config{}))
 	v.findReach(slices.DeleteFunc([]uint32{1, 2, 3, 4, 5}, func(id uint32) bool { return id == self }), alive)
@@ -54,35 +51,6 @@ func TestNodesThatSayTheyAgreeOnGatherersDo(t *testing.T) {
 	}
 }
 
-func TestAnOlderNodeRelaysNothing(t *testing.T) {
-	cut := [][2]uint32{{1, 2}}
-	if way := viewOver(1, cut, 3, 4).reach.Load().ways[2]; way.Node != 5 {
-		t.Errorf("the way to node 2 is by node %d, and only node 5 relays", way.Node)
-	}
-	if viewOver(3, cut, 2).GatherersAgreed() {
-		t.Error("the gatherers count as agreed, though an end of the cut link chooses among the nodes that it hears")
-	}
-	if !viewOver(3, cut).GatherersAgreed() || !viewOver(3, nil, 1, 2).GatherersAgreed() {
-		t.Error("the gatherers do not count as agreed, though all choose alike")
-	}
-}
-
-func TestNothingIsRelayedToAnOlderNode(t *testing.T) {
-	v, peers := viewOver(1, nil, 2), []uint32{2, 3}
-	cutFrom := func(level uint32) map[uint32]*control.Beacon {
-		heard := map[uint32]*control.Beacon{1: {Level: levels.Sixth}, 2: {Level: level}}
-		return map[uint32]*control.Beacon{3: {Level: levels.Sixth, HearsFit: []uint32{1, 2}, HearsOlder: Older(heard)}}
-	}
-	for range 2 {
-		if v.findReach(peers, cutFrom(levels.Fifth)); slices.Contains(v.InReach(), 2) {
-			t.Error("node 2 gathers, though it would ignore what is relayed to it")
-		}
-	}
-	if v.findReach(peers, cutFrom(levels.Sixth)); !slices.Contains(v.InReach(), 2) {
-		t.Error("node 2 is out of reach, though it has been upgraded during the cut")
-	}
-}
-
 func FuzzARelayedMessageKeepsItsSender(f *testing.F) {
 	f.Add([]byte{2, 0, 0, 0, 1, 0, 0, 0, byte(mesh.Stray), 7})
 	f.Add([]byte{3, 0, 0, 0, 2, 0, 0, 0, byte(mesh.Stray)})
@@ -102,8 +70,8 @@ func FuzzARelayedMessageKeepsItsSender(f *testing.F) {
 
 func TestALinkThatKeepsBreakingChangesTheWayOnce(t *testing.T) {
 	v, peers := viewOver(1, nil), []uint32{2, 3}
-	third := &control.Beacon{Level: levels.Sixth, HearsFit: []uint32{1, 2}}
-	up := map[uint32]*control.Beacon{2: {Level: levels.Sixth, HearsFit: []uint32{1, 3}}, 3: third}
+	third := &control.Beacon{HearsFit: []uint32{1, 2}}
+	up := map[uint32]*control.Beacon{2: {HearsFit: []uint32{1, 3}}, 3: third}
 	down := map[uint32]*control.Beacon{3: third}
 	watch := func(times int, alive map[uint32]*control.Beacon) (hop uint32) {
 		for range times {

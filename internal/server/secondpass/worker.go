@@ -17,12 +17,10 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/history"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/passes"
 	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/hosted"
 	"fernmoor.example/reweave/internal/server/layout"
@@ -178,10 +176,7 @@ func (w *Worker) MeasureReach(ctx context.Context) {
 	})
 }
 
-// Status describes the second passes to operators. It returns nil at a level that has none.
+// Status describes the second passes to operators.
 func (w *Worker) Status() *api.SecondPassStatus {
-	if !topology.Has(w.Layout.Get(), levels.SecondPass) {
-		return nil
-	}
 	return &api.SecondPassStatus{ReachS: time.Duration(w.reach.Load()).Seconds(), Owed: uint32(w.countOwed()), Reports: w.searched.Load()}
 }

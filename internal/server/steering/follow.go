@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 )
@@ -16,12 +15,9 @@ func (n Node) FollowFormats(ctx context.Context) {
 	}
 }
 
-// UseFormats tells the search, the intake and so the stations of the lengths in use, and the intake which shards are shut and what a stored report may say.
+// UseFormats tells the search, the intake and so the stations of the lengths in use, and the intake which shards are shut.
 func (n Node) UseFormats(top *api.Topology) {
 	n.Pool.SetLongest(topology.LongestFormat(top))
 	n.Intake.SetLengths(topology.ReadingBytes(top))
 	n.Intake.FollowRecovery(top)
-	if topology.Has(top, levels.UncertainTimes) {
-		n.Intake.StoreUncertainTimes()
-	}
 }

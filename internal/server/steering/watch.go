@@ -113,7 +113,6 @@ func (w *Watcher) tick(ctx context.Context) {
 	b.Open, b.Unfit = a.Door == fitness.Open && !a.Far, a.Unfit != ""
 	b.Prefixes, b.MostReplicas, b.MemoryFull, b.MemoryBytes = w.Replicas.Prefixes(), w.MostReplicas(), w.MemoryFull(), w.Memory
 	b.HearsFit, b.HearsUnfit = fitness.Heard(o.Alive)
-	b.HearsOlder = routing.Older(o.Alive)
 
 	b.CloseLots = w.Intake.Decision().CloseLots
 	wishes := []uint32{b.CloseLots}

@@ -69,15 +69,14 @@ type namedKey struct {
 
 // Keyring is a node's storage keys. A nil one has none, and leaves data in the clear. It is safe for concurrent use.
 type Keyring struct {
-	allowed func() bool
-	random  func() uint64
-	keys    atomic.Pointer[[]namedKey]
+	random func() uint64
+	keys   atomic.Pointer[[]namedKey]
 }
 
-// NewKeyring returns one that seals with the first of the keys, whenever allowed holds, and opens with any.
+// NewKeyring returns one that seals with the first of the keys, and opens with any.
 // random gives the nonces. They must never repeat, and need not be secret.
-func NewKeyring(keys []Key, allowed func() bool, random func() uint64) *Keyring {
-	k := &Keyring{allowed: allowed, random: random}
+func NewKeyring(keys []Key, random func() uint64) *Keyring {
+	k := &Keyring{random: random}
 	k.keys.Store(new([]namedKey))
 	k.Use(keys)
 	return k
@@ -98,7 +97,7 @@ func (k *Keyring) Use(keys []Key) {
 }
 
 func (k *Keyring) sealing() *namedKey {
-	if k == nil || !k.allowed() {
+	if k == nil {
 		return nil
 	}
 	if keys := *k.keys.Load(); len(keys) > 0 {

@@ -12,8 +12,6 @@ import (
 	"pgregory.net/rapid"
 )
 
-func always() bool { return true }
-
 func sealed(s *Seal, parts ...[]byte) []byte {
 	var file bytes.Buffer
 	w, _ := s.Writer(&file) // a buffer does not fail
@@ -33,7 +31,7 @@ func opened(k *Keyring, file []byte) ([]byte, error) {
 
 // The expected bytes are OpenSSL's, by `openssl kdf` in the mode EXPAND_ONLY and `openssl enc -aes-256-ctr`.
 func TestTheFormatIsAsDescribed(t *testing.T) {
-	k := NewKeyring([]Key{{1}}, always, func() uint64 { return 0x4141414141414141 })
+	k := NewKeyring([]Key{{1}}, func() uint64 { return 0x4141414141414141 })
 	file := sealed(k.NewSeal(), []byte("a meter's sixteen-byte key"))
 	if got := hex.EncodeToString(file[:crcAt]) + " " + hex.EncodeToString(file[HeaderSize:]); got != "5257565345414c0171e9f27ad063aa0a41414141414141414141414141414141 77fc445e20593c47241c5c2a56e0fa1b92a1ac91db004ddf3bd5" {
 		t.Errorf("got %s", got)
@@ -41,7 +39,7 @@ func TestTheFormatIsAsDescribed(t *testing.T) {
 }
 
 func TestSealedBytesComeBackWholeAndFromAnyPlace(t *testing.T) {
-	k := NewKeyring([]Key{{1}}, always, rand.Uint64)
+	k := NewKeyring([]Key{{1}}, rand.Uint64)
 	rapid.Check(t, func(t *rapid.T) {
 		parts := rapid.SliceOf(rapid.OneOf(rapid.SliceOf(rapid.Byte()), rapid.Just(make([]byte, 70_001)))).Draw(t, "parts")
 		s, want := rapid.SampledFrom([]*Seal{nil, k.NewSeal()}).Draw(t, "seal"), slices.Concat(parts...)
@@ -59,7 +57,7 @@ func TestSealedBytesComeBackWholeAndFromAnyPlace(t *testing.T) {
 }
 
 func TestNoTwoSealsEncryptAlike(t *testing.T) {
-	k, zeros := NewKeyring([]Key{{1}}, always, rand.Uint64), make([]byte, 16)
+	k, zeros := NewKeyring([]Key{{1}}, rand.Uint64), make([]byte, 16)
 	a, b := sealed(k.NewSeal(), zeros)[HeaderSize:], sealed(k.NewSeal(), zeros)[HeaderSize:]
 	if bytes.Equal(a, b) || bytes.Equal(a, zeros) {
 		t.Errorf("zeros became %x and %x", a, b)
@@ -67,12 +65,7 @@ func TestNoTwoSealsEncryptAlike(t *testing.T) {
 }
 
 func TestAnEarlierKeyStillOpensItsDataWhichIsThenOutdated(t *testing.T) {
-	allowed := false
-	k := NewKeyring([]Key{{1}}, func() bool { return allowed }, rand.Uint64)
-	if k.NewSeal() != nil || k.Outdated(0) {
-		t.Fatal("it seals before it is allowed to")
-	}
-	allowed = true
+	k := NewKeyring([]Key{{1}}, rand.Uint64)
 	first := k.NewSeal()
 	if !k.Outdated(0) || k.Outdated(first.KeyID()) {
 		t.Fatal("the wrong data is outdated")
@@ -85,9 +78,9 @@ func TestAnEarlierKeyStillOpensItsDataWhichIsThenOutdated(t *testing.T) {
 
 // A node stops at a missing key, and rebuilds what is damaged, so neither may pass for the other.
 func TestDamageIsNeverTakenForAMissingKey(t *testing.T) {
-	k := NewKeyring([]Key{{1}}, always, rand.Uint64)
+	k := NewKeyring([]Key{{1}}, rand.Uint64)
 	file := sealed(k.NewSeal(), []byte("content"))
-	if _, err := opened(NewKeyring([]Key{{2}}, always, rand.Uint64), file); !errors.Is(err, ErrNoKey) {
+	if _, err := opened(NewKeyring([]Key{{2}}, rand.Uint64), file); !errors.Is(err, ErrNoKey) {
 		t.Errorf("with another key: %v", err)
 	}
 	for bit := range 8 * HeaderSize {
@@ -100,7 +93,7 @@ func TestDamageIsNeverTakenForAMissingKey(t *testing.T) {
 }
 
 func FuzzReader(f *testing.F) {
-	k := NewKeyring([]Key{{1}}, always, func() uint64 { return 1 })
+	k := NewKeyring([]Key{{1}}, func() uint64 { return 1 })
 	f.Add(sealed(k.NewSeal(), []byte("content")))
 	f.Add([]byte(magic))
 	f.Fuzz(func(t *testing.T, file []byte) {
@@ -112,7 +105,7 @@ func FuzzReader(f *testing.F) {
 }
 
 func BenchmarkXORAt(b *testing.B) {
-	s, batch := NewKeyring([]Key{{1}}, always, rand.Uint64).NewSeal(), make([]byte, 100_000) // a pulse of the main job's log
+	s, batch := NewKeyring([]Key{{1}}, rand.Uint64).NewSeal(), make([]byte, 100_000) // a pulse of the main job's log
 	b.SetBytes(int64(len(batch)))
 	for b.Loop() {
 		s.XORAt(batch, 77)

@@ -11,7 +11,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/invariant"
 )
 
@@ -61,7 +60,6 @@ type Registry struct {
 	restoredAt uint64 // the feed's end at the last restore
 	hold       Hold
 
-	Level    levels.Level
 	Removed  Removed
 	Withheld Withheld
 }
@@ -267,15 +265,15 @@ func joinNearest(spans []span) []span {
 
 // doubt lists a span. Below the sixth level it joins the last one at the limit, and so lists the confirmed readings between them too.
 func (s *Registry) doubt(c *consumer, sp span) {
-	if n := len(c.inDoubt); n >= maxInDoubt && !s.Level.Has(levels.SeparateDoubts) || n > 0 && c.inDoubt[n-1].to == sp.from {
+	if n := len(c.inDoubt); n > 0 && c.inDoubt[n-1].to == sp.from {
 		c.inDoubt[n-1].to = sp.to
 		return
 	}
 	c.inDoubt = append(c.inDoubt, sp)
 }
 
-func (c *consumer) awaitsSettling(level levels.Level) bool {
-	return level.Has(levels.SeparateDoubts) && len(c.inDoubt) >= waitsAtSpans
+func (c *consumer) awaitsSettling() bool {
+	return len(c.inDoubt) >= waitsAtSpans
 }
 
 // Advance lets a stream send more.
@@ -286,7 +284,7 @@ func (s *Registry) Advance(a *control.Advance) *control.Result {
 			return errFenced
 		case c.stream != a.Stream, c.began != a.Began:
 			return control.Failure(codes.Unavailable, "the same holder has opened another stream")
-		case c.awaitsSettling(s.Level):
+		case c.awaitsSettling():
 			return nil
 		}
 		c.sent = max(c.sent, min(a.To, c.confirmed+api.SubscriptionAhead, s.end()))
@@ -297,10 +295,7 @@ func (s *Registry) Advance(a *control.Advance) *control.Result {
 // Settle takes spans off the list of those in doubt.
 func (s *Registry) Settle(settle *control.Settle) *control.Result {
 	return s.withConsumer(settle.Name, func(c *consumer) *control.Result {
-		plain, sparse, most := c.inDoubt, c.withheld, 2*maxInDoubt
-		if s.Level.Has(levels.SeparateDoubts) { // a longer list must be able to shrink
-			most = max(most, len(plain))
-		}
+		plain, sparse, most := c.inDoubt, c.withheld, max(2*maxInDoubt, len(c.inDoubt)) // a longer list must be able to shrink
 		for _, done := range settle.Spans {
 			if done.Sparse {
 				sparse = without(sparse, done)
@@ -338,7 +333,7 @@ func (s *Registry) Len() int { return len(s.consumers) }
 func (s *Registry) Lags() []*api.ConsumerLag {
 	lags := make([]*api.ConsumerLag, len(s.consumers))
 	for i, c := range s.consumers {
-		lags[i] = &api.ConsumerLag{Name: c.name, OldestNeeded: c.oldestNeeded(), Confirmed: c.confirmed, AwaitsSettling: c.awaitsSettling(s.Level)}
+		lags[i] = &api.ConsumerLag{Name: c.name, OldestNeeded: c.oldestNeeded(), Confirmed: c.confirmed, AwaitsSettling: c.awaitsSettling()}
 		for _, doubt := range c.inDoubt {
 			lags[i].InDoubt += doubt.to - doubt.from
 		}

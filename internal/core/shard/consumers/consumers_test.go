@@ -100,22 +100,6 @@ func TestReadingsAreKeptForTheSlowestConsumerAndForDoubts(t *testing.T) {
 	}
 }
 
-func TestConsumersAndDoubtsAreBounded(t *testing.T) {
-	s := newShard()
-	for i := range firstMaxConsumers + 1 {
-		if r := s.LegacyRegister(fmt.Sprint(i)); (r.Code == uint32(codes.ResourceExhausted)) != (i == firstMaxConsumers) {
-			t.Fatalf("consumer %d got %v", i, r)
-		}
-	}
-	c := s.consumer("0")
-	for i := range uint64(2 * maxInDoubt) {
-		s.doubt(c, span{2 * i, 2*i + 1})
-	}
-	if last := c.inDoubt[len(c.inDoubt)-1]; len(c.inDoubt) != maxInDoubt || last != (span{2*maxInDoubt - 2, 4*maxInDoubt - 1}) {
-		t.Errorf("%d spans, ending with %v", len(c.inDoubt), last)
-	}
-}
-
 // subscriber is a Subscribe stream as its node runs it.
 type subscriber struct {
 	claim       *control.Claim
@@ -320,4 +304,13 @@ func TestANameIsProvisionalUntilEveryShardHasItAndUnusedUntilItConfirms(t *testi
 	s.Confirm(&control.Position{Name: "c", Offset: 1})
 	s.RegisterMarked("c", false)
 	expect(false, false)
+}
+
+func TestConsumersAreBounded(t *testing.T) {
+	s := newShard()
+	for i := range maxConsumers + 1 {
+		if r := s.Register(fmt.Sprint(i)); (r.Code == uint32(codes.ResourceExhausted)) != (i == maxConsumers) {
+			t.Fatalf("consumer %d got %v", i, r)
+		}
+	}
 }

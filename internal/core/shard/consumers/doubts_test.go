@@ -6,12 +6,11 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 )
 
 func TestAFullListOfDoubtsHasNoConfirmedReadingAndItsHolderWaits(t *testing.T) {
 	s := newShard()
-	s.Level, s.readings = levels.Sixth, 1<<20
+	s.readings = 1 << 20
 	holder := s.Register("c").Holder
 	// stumble has a new stream confirm one reading and fail on the next. It returns how many it was sent.
 	stumble := func(stream uint64) uint64 {
@@ -36,7 +35,7 @@ func TestAFullListOfDoubtsHasNoConfirmedReadingAndItsHolderWaits(t *testing.T) {
 func TestATrickleOfDoubtsNeverStopsItsHolderAndNoneIsForgotten(t *testing.T) {
 	const doubts, joined = waitsAtSpans + 100, waitsAtSpans + 100 - api.SpansKeptApart
 	s := newShard()
-	s.Level, s.readings = levels.Sixth, 1<<20
+	s.readings = 1 << 20
 	holder := s.Register("c").Holder
 	s.Claim(&control.Claim{Name: "c", Holder: holder, Stream: 1})
 	var sent uint64

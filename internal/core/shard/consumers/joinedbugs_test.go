@@ -7,14 +7,13 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func TestALongListOfDoubtsHasNoConfirmedReading(t *testing.T) {
 	const period = 6 // of which the last reading is in doubt
 	s := newShard()
-	s.Level, s.readings = levels.Sixth, 1<<20
+	s.readings = 1 << 20
 	holder := s.Register("c").Holder
 	s.Claim(&control.Claim{Name: "c", Holder: holder, Stream: 1})
 	var sent uint64

@@ -24,7 +24,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/invariant"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
@@ -68,11 +67,7 @@ type Sets struct {
 	View
 	limits Limits
 	live   func() uint64
-	// Level is the shard's.
-	Level levels.Level
-	pace  pace
-	// Until fourthLevel is set, the rules in legacy.go hold.
-	fourthLevel bool
+	pace   pace
 }
 
 // New returns the counters in a session table, which is empty, and of whose sessions live says how many have not ended.
@@ -192,7 +187,7 @@ func (s *Sets) takeOpen(r table.Row, f *Frame, clock time.Duration) {
 		s.fill(r, f.FCnt, clock)
 		s.trimGaps(r, clock, s.forgetBelow)
 	}
-	if w.deliver(f); f.FCnt < 2 && s.fourthLevel {
+	if w.deliver(f); f.FCnt < 2 {
 		w.micEnds()[f.FCnt] = f.mark()
 	}
 	if f.FCnt+1 == w.Next() { // a backlog says nothing of where the counter is now

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
@@ -70,9 +69,7 @@ const (
 func (s *Sets) gapLimits(now time.Duration) (usual, most int) {
 	sessions := int(s.live())
 	usual = cmp.Or(s.limits.UsualGaps, 1<<14+sessions/8)
-	if most = usual + 4*sessions; s.fourthLevel {
-		most += sharedGaps
-	}
+	most = usual + 4*sessions + sharedGaps
 	return usual, cmp.Or(s.limits.MostGaps, most) + s.pace.gaps(now)
 }
 
@@ -180,9 +177,6 @@ func (s *Sets) fill(of table.Row, fcnt uint32, now time.Duration) {
 	at := gs.pageOf(of, fcnt)
 	g, i := gap(gs.Edit(at)), fcnt%pageCounters
 	g[16+i/8] &^= 1 << (i % 8)
-	if !s.fourthLevel {
-		g.legacyFilled()
-	}
 	g.want(now + fillingWanted)
 	gs.removeIfEmpty(at)
 }
@@ -227,12 +221,9 @@ func (gs *gaps) hasOutage(g gap) bool {
 
 // leastWorth returns which of some gaps gives way. A station's backlog may yet fill an outage's
 // counters, so those outlast single ones, which the air has most likely lost.
-func (gs *gaps) leastWorth(among []table.Row, fourthLevel bool) table.Row {
-	if fourthLevel {
-		slices.SortStableFunc(among, gs.byWorth)
-		return among[max(0, slices.IndexFunc(among, func(r table.Row) bool { return !gs.hasOutage(gs.At(r)) }))]
-	}
-	return slices.MinFunc(among, gs.byWorth)
+func (gs *gaps) leastWorth(among []table.Row) table.Row {
+	slices.SortStableFunc(among, gs.byWorth)
+	return among[max(0, slices.IndexFunc(among, func(r table.Row) bool { return !gs.hasOutage(gs.At(r)) }))]
 }
 
 // matching returns up to limit of a session's open counters that are low modulo wrap, newest first.
@@ -267,17 +258,17 @@ func (s *Sets) trimGaps(of table.Row, now time.Duration, dropped func(of table.R
 	var space [gapsOfOneSession + 1]table.Row
 	own, paced := space[:0], make([]table.Row, 0, gapsOfOneSession)
 	for r := range gs.Find(uint64(of)) {
-		if s.Level.Has(levels.PacedGaps) && gap(gs.At(r)).size() <= pageCounters-readingsToEarn {
+		if gap(gs.At(r)).size() <= pageCounters-readingsToEarn {
 			paced = append(paced, r)
 		} else {
 			own = append(own, r)
 		}
 	}
 	if len(own) > s.limits.GapsOfOneSession {
-		drop(gs.leastWorth(own, s.fourthLevel))
+		drop(gs.leastWorth(own))
 	}
 	if len(paced) > s.limits.pacedGaps() {
-		drop(gs.leastWorth(paced, s.fourthLevel))
+		drop(gs.leastWorth(paced))
 	}
 
 	const looks = 8
@@ -287,13 +278,13 @@ func (s *Sets) trimGaps(of table.Row, now time.Duration, dropped func(of table.R
 		gs.hand = (gs.hand + 1) % table.Row(gs.Rows())
 		switch g := gap(gs.At(gs.hand)); {
 		case table.IsFree(g):
-		case g.wantedUntil() <= minutes(now) && (!s.fourthLevel || gs.Used() > 2*usual || !gs.hasOutage(g)):
+		case g.wantedUntil() <= minutes(now) && (gs.Used() > 2*usual || !gs.hasOutage(g)):
 			drop(gs.hand)
 		default:
 			wanted = append(wanted, gs.hand)
 		}
 	}
 	if gs.Used() > most && len(wanted) > 0 {
-		drop(gs.leastWorth(wanted, s.fourthLevel))
+		drop(gs.leastWorth(wanted))
 	}
 }

@@ -3,7 +3,6 @@ package counters
 import (
 	"time"
 
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
@@ -22,7 +21,7 @@ func (w window) isOnlyHandedOver() bool { return w.hasHandoversMark() && !w.Is(r
 
 // settleHandover must come before counters close for another reason. HeardEarlier may have been set for the very reading that is being taken.
 func settleHandover(s *Sets, r table.Row) {
-	if s.Level.Has(levels.Corrections) && s.at(r).hasHandoversMark() {
+	if s.at(r).hasHandoversMark() {
 		clear(s.edit(r).micEnds())
 	}
 }

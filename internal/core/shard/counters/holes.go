@@ -5,7 +5,6 @@ import (
 	"math/bits"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
@@ -106,10 +105,7 @@ func (hs holes) matching(r table.Row, w window, low, wrap uint32, limit int) (op
 // counters that this pushes out of the ring or the window, or passes over. taken says that the last of them is used.
 func (s *Sets) keepOpen(r table.Row, next uint32, taken bool, clock time.Duration) {
 	w := s.at(r)
-	if !s.fourthLevel {
-		Legacy{s}.legacyKeepGaps(r, next, clock)
-		return
-	} else if next <= w.Next() || taken && next == w.Next()+1 && next%blockCounters != 0 && s.edit(r).slideByOne() {
+	if next <= w.Next() || taken && next == w.Next()+1 && next%blockCounters != 0 && s.edit(r).slideByOne() {
 		return
 	}
 	slide := newSliding(s, r, next, clock)
@@ -175,7 +171,7 @@ func (s *sliding) turnRing() {
 	for block := first; block < min(floor, first+ringBlocks); block++ {
 		if le.Uint64(g.word(block)) != 0 {
 			until := g.wantedUntil(block, s.clock)
-			if until > s.clock && s.Level.Has(levels.PacedGaps) {
+			if until > s.clock {
 				s.pace.note(le.Uint64(g.word(block)), s.clock)
 			}
 			g.eachRun(block, func(leaving run) { s.gaps.open(s.r, leaving).want(until) })
@@ -195,7 +191,7 @@ func (g ring) pass(block, next uint32, clock time.Duration) {
 
 // open adds counters below the window, for OpenFor from now. They lie above all those in the ring and the gaps, or below them all.
 func (s *sliding) open(counters run) {
-	if counters.from == s.prelude && s.Level.Has(levels.OpenFirstImports) {
+	if counters.from == s.prelude {
 		s.prelude = counters.to
 	} else {
 		s.store(counters)

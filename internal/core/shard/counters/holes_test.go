@@ -49,18 +49,17 @@ func TestALostCounterStaysOpenForAWeekInALargeFleet(t *testing.T) {
 
 // The meter sends every 10 s, so its single losses would need four times the pages that it may have.
 func TestSingleLossesGiveWayBeforeAnOutage(t *testing.T) {
-	for level, w := range map[int]*world{3: newThirdLevelWorld(Limits{}), 4: newWorld(Limits{})} {
-		r, outage := w.add(0), run{1000, 1283}
-		for fcnt := uint32(0); w.clock < OpenFor; fcnt++ {
-			if w.clock += 10 * time.Second; fcnt%50 != 7 && (fcnt < outage.from || fcnt >= outage.to) {
-				w.take(r, fcnt)
-			}
+	w := newWorld(Limits{})
+	r, outage := w.add(0), run{1000, 1283}
+	for fcnt := uint32(0); w.clock < OpenFor; fcnt++ {
+		if w.clock += 10 * time.Second; fcnt%50 != 7 && (fcnt < outage.from || fcnt >= outage.to) {
+			w.take(r, fcnt)
 		}
-		for fcnt := outage.from; fcnt < outage.to; fcnt++ {
-			if !w.take(r, fcnt) {
-				t.Errorf("at level %d, counter %d of the backlog is closed", level, fcnt)
-				break
-			}
+	}
+	for fcnt := outage.from; fcnt < outage.to; fcnt++ {
+		if !w.take(r, fcnt) {
+			t.Errorf("counter %d of the backlog is closed", fcnt)
+			break
 		}
 	}
 }
@@ -132,33 +131,29 @@ func TestNeitherABacklogNorARetransmissionShowsAReset(t *testing.T) {
 // It reports the time for each, the memory of the open counters, and how many of those from a week ago are closed.
 func BenchmarkTenDays(b *testing.B) {
 	const meters, rounds, week = 27_000_000 / 48, 10 * 96, 7 * 96
-	for name, begin := range map[string]func(Limits) *world{"level 3": newThirdLevelWorld, "level 4": newWorld} {
-		b.Run(name, func(b *testing.B) {
-			w, rng := begin(Limits{}), rand.New(rand.NewPCG(1, 2))
-			first := func(r table.Row) uint32 { return uint32(r) * 7919 % 100_000 }
-			for r := range table.Row(meters) {
-				w.add(first(r))
-			}
-			var lost []table.Row
-			f := Frame{PHY: phyOf(0)}
-			b.ResetTimer()
-			for round := range uint32(rounds) {
-				w.clock += 15 * time.Minute
-				for r := range table.Row(meters) {
-					if f.FCnt = first(r) + round; rng.IntN(10) > 0 {
-						w.Take(r, &f, w.clock)
-					} else if round == rounds-week {
-						lost = append(lost, r)
-					}
-				}
-				w.Tables().Capture().Release() // as a checkpoint would, which forgets what has changed
-				table.Tables{w.rows}.Capture().Release()
-			}
-			closed := len(slices.DeleteFunc(slices.Clone(lost), func(r table.Row) bool { return w.State(r, first(r)+rounds-week) == Open }))
-			const indexBytes = 6
-			b.ReportMetric(float64(b.Elapsed())/(0.9*meters*rounds), "ns/frame")
-			b.ReportMetric(float64(w.holes.Bytes()+w.gaps.Rows()*(gapBytes+indexBytes))/meters, "B/session")
-			b.ReportMetric(100*float64(closed)/float64(len(lost)), "%closed")
-		})
+	w, rng := newWorld(Limits{}), rand.New(rand.NewPCG(1, 2))
+	first := func(r table.Row) uint32 { return uint32(r) * 7919 % 100_000 }
+	for r := range table.Row(meters) {
+		w.add(first(r))
 	}
+	var lost []table.Row
+	f := Frame{PHY: phyOf(0)}
+	b.ResetTimer()
+	for round := range uint32(rounds) {
+		w.clock += 15 * time.Minute
+		for r := range table.Row(meters) {
+			if f.FCnt = first(r) + round; rng.IntN(10) > 0 {
+				w.Take(r, &f, w.clock)
+			} else if round == rounds-week {
+				lost = append(lost, r)
+			}
+		}
+		w.Tables().Capture().Release() // as a checkpoint would, which forgets what has changed
+		table.Tables{w.rows}.Capture().Release()
+	}
+	closed := len(slices.DeleteFunc(slices.Clone(lost), func(r table.Row) bool { return w.State(r, first(r)+rounds-week) == Open }))
+	const indexBytes = 6
+	b.ReportMetric(float64(b.Elapsed())/(0.9*meters*rounds), "ns/frame")
+	b.ReportMetric(float64(w.holes.Bytes()+w.gaps.Rows()*(gapBytes+indexBytes))/meters, "B/session")
+	b.ReportMetric(100*float64(closed)/float64(len(lost)), "%closed")
 }

@@ -13,9 +13,6 @@ import (
 
 // Tables returns the gaps, the digests, and from the fourth level on the rings. The second is replaced as the shard grows.
 func (s *Sets) Tables() table.Tables {
-	if !s.fourthLevel {
-		return table.Tables{s.gaps.Table, s.digests.Table}
-	}
 	return table.Tables{s.gaps.Table, s.digests.Table, s.holes.Table}
 }
 
@@ -59,13 +56,10 @@ func (s *Sets) ReadHead(c *codec.Cursor) {
 	s.digests.Table, s.digests.latest, s.gaps.hand = newDigests(int(depth)).Table, slices.Clone(latest), table.Row(c.U64())
 }
 
-// ThirdLevelFields are what an image has from the third level on.
-func (s *Sets) ThirdLevelFields() []*uint64 { return []*uint64{&s.forgotten} }
+// Fields are the counts that an image has after the other parts.
+func (s *Sets) Fields() []*uint64 { return []*uint64{&s.forgotten} }
 
 // HasRowForEach reports whether tables that have just been loaded fit the session table.
 func (v *View) HasRowForEach() bool {
 	return v.digests.Rows() == v.rows.Rows() && v.holes.Rows() <= v.rows.Rows()
 }
-
-// StoreShortRings takes the images from the fourth level to the fifth.
-func (s ByRow) StoreShortRings() { s.holes.StoreShort() }

@@ -78,11 +78,7 @@ func (s *Sets) join(r table.Row, b set, before uint64, clock time.Duration) {
 	w.takePrelude()
 	w.closeAs(b.window)
 	w.account(accountedFrom, w.bottom())
-	if below := open.and(runs{{0, w.bottom()}}); s.fourthLevel {
-		s.reopen(r, below, clock)
-	} else {
-		Legacy{s}.legacyReopen(r, below, clock)
-	}
+	s.reopen(r, open.and(runs{{0, w.bottom()}}), clock)
 }
 
 // joinKeptOnly reports false if neither has counters that are open to kept frames, or either has forgotten

@@ -21,7 +21,6 @@ type keptOnly struct {
 	to      uint32 // the counters before it are open to kept frames,
 	taken   runs   // but for these
 	// The frames that it is for have offsets before `before`, and have all had their time at until.
-	// At the second level both mean something else: see legacy.go.
 	before uint64
 	until  time.Duration
 }

@@ -11,7 +11,6 @@ import (
 	"pgregory.net/rapid"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
@@ -24,12 +23,6 @@ type world struct {
 }
 
 func newWorld(limits Limits) *world {
-	w := newThirdLevelWorld(limits)
-	w.fourthLevel, w.Level = true, levels.Newest
-	return w
-}
-
-func newThirdLevelWorld(limits Limits) *world {
 	rows := table.New(record.SessionBytes, table.First4Bytes)
 	w := &world{Sets: New(rows, func() uint64 { return uint64(rows.Used()) })}
 	w.SetLimits(limits)
@@ -54,12 +47,10 @@ func (w *world) take(r table.Row, fcnt uint32) bool {
 // restart goes through an image.
 func (w *world) restart(t rapid.TB) {
 	var stored bytes.Buffer
-	head := codec.Cursor{Data: w.AppendHead(w.AppendOpenToKept(codec.AppendFields(nil, w.ThirdLevelFields()...)))}
+	head := codec.Cursor{Data: w.AppendHead(w.AppendOpenToKept(codec.AppendFields(nil, w.Fields()...)))}
 	err := append(w.Tables(), w.rows).Write(&stored)
-	fourthLevel := w.fourthLevel
 	w.Sets = newWorld(w.limits).Sets
-	w.fourthLevel = fourthLevel
-	head.Words(w.ThirdLevelFields()...)
+	head.Words(w.Fields()...)
 	w.ReadOpenToKept(&head)
 	w.ReadHead(&head)
 	if err := errors.Join(err, head.Err(), append(w.Tables(), w.rows).Read(&stored)); err != nil {
@@ -116,14 +107,11 @@ func TestASetIsAMapOfItsCounters(t *testing.T) {
 		}
 		floor := rapid.SampledFrom([]uint32{0, 77, 1000, 1 << 31, math.MaxUint32 - 3000}).Draw(t, "floor")
 		w, m := newWorld(limits), model{delivered: map[uint32]bool{}, closedBelow: floor, openFrom: floor}
-		w.fourthLevel = rapid.IntRange(0, 3).Draw(t, "unless it is upgraded later") > 0
 		neighbour := w.add(0)
 		rows := []table.Row{w.add(floor)}
 		r, near, seen := rows[0], []uint32{floor}, map[uint32]State{}
-		if w.fourthLevel {
-			NoteHandover(w.Sets, r)
-			m.onlyHandedOver = floor > record.WindowBits
-		}
+		NoteHandover(w.Sets, r)
+		m.onlyHandedOver = floor > record.WindowBits
 		if rapid.Bool().Draw(t, "frames were kept") {
 			w.OpenToKept(r, 10, time.Hour)
 			m.closedBelow = 0
@@ -192,9 +180,6 @@ func TestASetIsAMapOfItsCounters(t *testing.T) {
 				}
 			},
 			"repeated handover": func(t *rapid.T) {
-				if !w.fourthLevel {
-					return
-				}
 				next, listed, kept := aCounter(t), aCounter(t), rapid.SampledFrom([]time.Duration{0, time.Hour}).Draw(t, "kept until")
 				closes, at := w.State(r, 0) == Open, w.at(r).Next()
 				HandOverBelow(w.Sets, r, next, func(fcnt uint32) bool { return fcnt == listed }, 10, kept, w.clock)
@@ -208,12 +193,9 @@ func TestASetIsAMapOfItsCounters(t *testing.T) {
 			},
 			"import": func(t *rapid.T) { w.Raise(r, aCounter(t), w.clock) },
 			"correction": func(t *rapid.T) {
-				if w.fourthLevel {
-					Lower(w.Sets, r, aCounter(t), w.clock)
-				}
+				Lower(w.Sets, r, aCounter(t), w.clock)
 			},
 			"neighbour": func(t *rapid.T) { w.take(neighbour, aCounter(t)) },
-			"upgrade":   func(*rapid.T) { w.fourthLevel = true },
 			"restart":   func(t *rapid.T) { w.restart(t) },
 			"another EUI": func(t *rapid.T) {
 				if rapid.Bool().Draw(t, "new") {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
@@ -45,10 +44,7 @@ func (w *world) closedWithinAWeek(meters int, interval time.Duration) float64 {
 func TestALostCounterStaysOpenForAWeekHoweverOftenAFleetSends(t *testing.T) {
 	t.Parallel()
 	for interval, meters := range map[time.Duration]int{5 * time.Minute: 100, time.Minute: 20, 10 * time.Second: 3} {
-		before, w := newWorld(ofALargeFleet(meters)), newWorld(ofALargeFleet(meters))
-		if before.Level = levels.Fourth; before.closedWithinAWeek(meters, interval) < 0.5 {
-			t.Errorf("at one reading in %v, even the fourth level has room", interval)
-		}
+		loaded, w := newWorld(ofALargeFleet(meters)), newWorld(ofALargeFleet(meters))
 		if closed := w.closedWithinAWeek(meters, interval); closed > 0 {
 			t.Errorf("at one reading in %v, %.1f%% of the lost counters close within the week", interval, 100*closed)
 		}
@@ -56,8 +52,8 @@ func TestALostCounterStaysOpenForAWeekHoweverOftenAFleetSends(t *testing.T) {
 		if err := w.Check(); err != nil || w.gaps.Rows() > pagesOfAWeek*5/4 {
 			t.Errorf("at one reading in %v it took %d gaps, for %d pages a week: %v", interval, w.gaps.Rows(), pagesOfAWeek, err)
 		}
-		if before.ReadPace(&codec.Cursor{Data: w.AppendPace(nil)}); before.pace != w.pace {
-			t.Errorf("%v was loaded as %v", w.pace, before.pace)
+		if loaded.ReadPace(&codec.Cursor{Data: w.AppendPace(nil)}); loaded.pace != w.pace {
+			t.Errorf("%v was loaded as %v", w.pace, loaded.pace)
 		}
 	}
 }

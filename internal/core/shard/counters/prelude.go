@@ -3,7 +3,6 @@ package counters
 import (
 	"time"
 
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
@@ -37,7 +36,7 @@ type prelude struct {
 // end takes the end of the part below the window, and returns that of the whole, or false if the session has none.
 func (p prelude) end(below uint32) (end uint32, has bool) {
 	w := p.at(p.r)
-	if below != w.bottom() || !p.Level.Has(levels.OpenFirstImports) {
+	if below != w.bottom() {
 		return below, below > 0
 	}
 	lowest, _ := w.LowestDelivered()

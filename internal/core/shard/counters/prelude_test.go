@@ -8,7 +8,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
@@ -33,11 +32,10 @@ func TestAPreludeTakesNoRoomUntilABacklogLeavesHolesInIt(t *testing.T) {
 	}
 }
 
-// The fourth level has every open counter in a ring or a gap.
+// The long world has every open counter in a ring or a gap.
 func TestAPreludeIsJustAsIfItWereWrittenOut(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		short, long := newWorld(Limits{}), newWorld(Limits{})
-		long.Level = levels.Fourth
 		near := []uint32{0, rapid.SampledFrom([]uint32{0, 50, 128, 300, 5000, 70_000, math.MaxUint32 - 300}).Draw(t, "imported")}
 		aCounter := func(t *rapid.T) uint32 {
 			reach := rapid.SampledFrom([]int64{3, 130, 1000, 70_000}).Draw(t, "reach")
@@ -49,6 +47,7 @@ func TestAPreludeIsJustAsIfItWereWrittenOut(t *testing.T) {
 			old := r
 			do(short, old)
 			do(long, old)
+			prelude{long.Sets, r}.spellOut(OpenFor)
 		}
 		both(func(w *world, _ table.Row) { w.Raise(w.add(0), near[1], 0) })
 		take := func(t *rapid.T) {

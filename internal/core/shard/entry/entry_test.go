@@ -115,7 +115,7 @@ func TestOperationsAreReadAsTheyWereWritten(t *testing.T) {
 			for range rapid.SampledFrom([]int{1, 2, 8, 70}).Draw(t, "operations") {
 				want = append(want, describe(new(writeAny(t, w, frames))))
 			}
-			for entry := w.Flush(levels.Third, 0); entry != nil; entry = w.Flush(levels.Third, 0) {
+			for entry := w.Flush(levels.Newest, 0); entry != nil; entry = w.Flush(levels.Newest, 0) {
 				some, err := readAll(r, entry)
 				if got = append(got, some...); err != nil {
 					t.Fatal(err)

@@ -15,7 +15,6 @@ import (
 //
 //	proof      session row (4) | counter (4) | usual header (2)
 //
-// At the first level all were: see legacy.go.
 
 func (p Proof) appendPlain(dst []byte) []byte {
 	return append(le.AppendUint32(le.AppendUint32(dst, uint32(p.Session)), p.FCnt), p.Usual[:]...)
@@ -34,6 +33,6 @@ func (op *Op) readPlain(c *codec.Cursor) {
 	case Command, Kept:
 		op.Data = c.Large()
 	default:
-		op.readFirstLevel(c)
+		c.Fail()
 	}
 }

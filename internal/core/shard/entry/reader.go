@@ -1,7 +1,6 @@
 package entry
 
 import (
-	"fmt"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -52,10 +51,7 @@ func (r *Reader) Open(entry []byte) (Header, error) {
 	case version == forkVersion:
 		return Header{Fork: true, Base: word}, c.Err()
 	case !known:
-		return h, fmt.Errorf("a log entry has format version %d, and this release reads up to %d", version, levels.Level(levels.Newest).Formats().Entry)
-	case level == levels.First:
-		r.plain = c
-		return h, c.Err()
+		return h, levels.Unreadable("a log entry", version, func(f levels.Formats) byte { return f.Entry })
 	}
 	r.ops.Data, r.phrases, r.reports = c.Large(), r.frames.newReader(&c), r.headers.newReader(&c)
 	if r.phrases.failed {

@@ -10,7 +10,7 @@ import (
 // StepCode says what a Kept operation does.
 type StepCode uint8
 
-// Each step is its code (1) and the fields of Step that are named here. From the fourth level on, the
+// Each step is its code (1) and the fields of Step that are named here. The
 // Report of a frame that was rebuilt is followed by Data, the damaged reports that it came from. The code of a
 // KeepFrame, a DeliverAgain or a KeepAgain may be followed by a Came.
 const (
@@ -34,26 +34,25 @@ const (
 	AddPlainRisk
 	// NoteUnconfirmed says that a plain frame waits for a second: the Proof's row (4) and counter (4).
 	NoteUnconfirmed
-	// LegacyProlong keeps a session's counters open to kept frames, at the second level: the Proof's row (4).
-	LegacyProlong
-	// Surveyed lists the frames that waited at some addresses, from the third level on: Number, the
+	_ // never used again
+	// Surveyed lists the frames that waited at some addresses: Number, the
 	// feed's end at that time (8) | Data, for each | address (4) | count (8) | offsets (8 each) |.
 	Surveyed
 	// Sorted says which child of a split gets each of some frames: Number, the first one's offset (8) | Data, from kept.AppendSides.
 	Sorted
-	// RenewFrame is MoveFrame, and begins the frame's wait afresh, from the fifth level on.
+	// RenewFrame is MoveFrame, and begins the frame's wait afresh.
 	RenewFrame
-	// NoteShutOut adds to kept.ShutOut, from the sixth level on: Number, the address (4).
+	// NoteShutOut adds to kept.ShutOut: Number, the address (4).
 	NoteShutOut
 	// NoteReadmitted says there that some station is no longer shut out.
 	NoteReadmitted
-	// NoteShut says that the shard still takes no reports, from the sixth level on.
+	// NoteShut says that the shard still takes no reports.
 	NoteShut
-	// RenewOwnFrame is RenewFrame for one that bears some session's MIC, from the sixth level on. It is written as DeliverFrame is.
+	// RenewOwnFrame is RenewFrame for one that bears some session's MIC. It is written as DeliverFrame is.
 	RenewOwnFrame
 )
 
-// The steps of second passes, from the fifth level on.
+// The steps of second passes.
 const (
 	// NoteDropped says that an intact frame found no room: Number, its address (8).
 	NoteDropped StepCode = iota + 32
@@ -117,8 +116,6 @@ func (s *Step) append(dst []byte) []byte {
 		dst = le.AppendUint32(dst, uint32(s.Number))
 	case NoteUnconfirmed:
 		dst = le.AppendUint32(le.AppendUint32(dst, uint32(s.Proof.Session)), s.Proof.FCnt)
-	case LegacyProlong:
-		dst = le.AppendUint32(dst, uint32(s.Proof.Session))
 	default:
 	}
 	return append(append(dst, s.Report...), s.Data...)
@@ -144,8 +141,6 @@ func ReadStep(data []byte) (Step, error) {
 		s.Number = uint64(c.U32())
 	case NoteUnconfirmed:
 		s.Proof = Proof{Session: table.Row(c.U32()), FCnt: c.U32()}
-	case LegacyProlong:
-		s.Proof.Session = table.Row(c.U32())
 	case DropFrame, NoteReadmitted, NoteShut, SetPlainRisk, AddPlainRisk, BoundPasses, BeginPasses, NoteSweep, BeginSweep, NoteSpoilt:
 	default:
 		c.Fail()

@@ -54,7 +54,7 @@ func (w *Writer) Closed() int { return len(w.closed) }
 // Empty reports whether Flush would return nil.
 func (w *Writer) Empty() bool { return w.open == nil }
 
-// Flush returns the next entry, at the second level or above, or nil if there is none.
+// Flush returns the next entry, or nil if there is none.
 func (w *Writer) Flush(level levels.Level, clock time.Duration) (entry []byte) {
 	switch {
 	case len(w.closed) > 0:

@@ -15,8 +15,8 @@ func (s *Store) fields() []*uint64 {
 	return []*uint64{&s.first, &s.end, &s.gone.base, &s.appended, &c.Waiting, &c.Delivered, &c.Expired, &c.Dropped, &s.firstDue}
 }
 
-// ThirdLevelFields are what an image has from the third level on.
-func (s *Store) ThirdLevelFields() []*uint64 {
+// Fields are the counts that an image has after the other parts.
+func (s *Store) Fields() []*uint64 {
 	return []*uint64{&s.counts.Added, &s.counts.Duplicates, &s.movedEnd}
 }
 
@@ -51,7 +51,7 @@ func (s *Store) AppendHead(head []byte) []byte {
 // ReadHead reads what AppendHead wrote.
 func (s *Store) ReadHead(c *codec.Cursor) {
 	c.Words(s.fields()...)
-	s.counts.Added = s.counts.Waiting + s.counts.Delivered + s.counts.Expired // until ThirdLevelFields say more
+	s.counts.Added = s.counts.Waiting + s.counts.Delivered + s.counts.Expired // until Fields say more
 	s.rebuilt.base, s.plainRiskAt = s.gone.base, time.Duration(c.U64())
 	s.gone.ReadHead(c)
 	c.Counted(func() { s.stretches = append(s.stretches, stretch{c.U64(), c.U64(), time.Duration(c.U64())}) })

@@ -14,9 +14,6 @@ func (rs *Ranges) scale(part, whole uint64) {
 	}
 }
 
-// CountRanges is for the sixth level. The frames that wait already count for no range.
-func CountRanges(s *Store) { s.countsRanges = true }
-
 // RangesOf returns a part of an image from that level on.
 func RangesOf(s *Store) *Ranges { return &s.byRange }
 

@@ -53,7 +53,7 @@ type View struct {
 	oldest     time.Duration     // no stretch in which a frame waits is older; it is not stored, since 0 will do
 	appended   uint64            // bytes, ever
 	byStation  map[uint64]uint64 // about each one's part of the bytes that the stretches take
-	byRange    Ranges            // and each address range's, if countsRanges
+	byRange    Ranges            // and each address range's
 	expired    hourly
 	sorting    sorting
 
@@ -80,7 +80,6 @@ type Store struct {
 	Feed record.Feed
 	// StretchFrames, unless it is 0, stands for stretchFrames.
 	StretchFrames int
-	countsRanges  bool
 	record        []byte // scratch
 }
 
@@ -213,9 +212,7 @@ func (s *Store) append(addr frame.DevAddr, r record.Report, sources []byte, came
 	size := SizeOf(r) + uint64(len(sources))
 	s.end, s.counts.Waiting, s.appended = s.end+1, s.counts.Waiting+1, s.appended+size
 	s.byStation[r.Station()] += size
-	if s.countsRanges {
-		s.byRange[addr.Prefix()] += size
-	}
+	s.byRange[addr.Prefix()] += size
 	s.sortNewest(addr)
 }
 

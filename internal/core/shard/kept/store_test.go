@@ -84,9 +84,9 @@ func TestAFrameWaitsUntilItHasAReceiptOrItsTimeIsUp(t *testing.T) {
 				s.Expire(clock)
 			},
 			"restart": func(*rapid.T) {
-				head, restarted := codec.Cursor{Data: codec.AppendFields(s.AppendHead(nil), s.ThirdLevelFields()...)}, New()
+				head, restarted := codec.Cursor{Data: codec.AppendFields(s.AppendHead(nil), s.Fields()...)}, New()
 				restarted.ReadHead(&head)
-				head.Words(restarted.ThirdLevelFields()...)
+				head.Words(restarted.Fields()...)
 				restarted.Feed, restarted.StretchFrames, s = s.Feed, s.StretchFrames, restarted
 			},
 			"": func(t *rapid.T) {

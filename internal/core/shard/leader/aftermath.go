@@ -5,7 +5,6 @@ import (
 	"math/bits"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/timing"
 )
@@ -62,7 +61,7 @@ func (a *aftermath) tick(t *term, clock time.Duration, pace Pace) {
 	if applied := t.stepsWritten - t.stepBytes; applied < max(a.written, a.begun) {
 		noted = a.written > a.begun
 	}
-	if clock < a.spoiltUntil && !noted && t.shard.Held.First() < t.shard.Held.End() && t.level().Has(levels.SecondPass) {
+	if clock < a.spoiltUntil && !noted && t.shard.Held.First() < t.shard.Held.End() {
 		t.step(entry.Step{Code: entry.NoteSpoilt})
 		a.written = t.stepsWritten
 	}

@@ -327,11 +327,7 @@ func (c *checks) try(now time.Duration, request *control.Candidates) bool {
 // recover writes a candidate whose tag has held.
 func (c *checks) recover(now time.Duration, request *control.Candidates, candidate *control.Candidate, layout *frame.Layout, proof entry.Proof) bool {
 	sources := c.sourcesUnder(proof, layout, candidate.Frame, request.Reports)
-	dates := dating{c.term}
-	came := dates.came(now, greatestAge(request, sources))
-	if dates.mustWithhold(proof.Session, came) {
-		return false
-	}
+	came := dating{c.term}.came(now, greatestAge(request, sources))
 	// A prediction is its meter's data, and the search may have taken another at the address for the sender.
 	expected, m := request.Expected, c.shard.Sessions.At(proof.Session)
 	if len(expected) > frame.MaxReadingLen || request.ExpectedSession != m.ID() {
@@ -343,7 +339,7 @@ func (c *checks) recover(now time.Duration, request *control.Candidates, candida
 	if request.Again { // the entry does not tell otherwise that no meter waits for this reading
 		record.Report(sources).MarkLate()
 	}
-	c.log.Recovered(proof, candidate.Frame, sources, expected, dates.storable(came))
+	c.log.Recovered(proof, candidate.Frame, sources, expected, came)
 	c.heardAt(proof.Session, lastOf(sources).Station())
 	c.passOnHearings()
 	return true

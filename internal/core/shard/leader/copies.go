@@ -7,7 +7,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -91,7 +90,7 @@ func (t *term) isCopy(r record.Report, addr frame.NwkAddr, f *record.Finding, se
 	kinship := o.KinshipOf(r.Frame(), repair.Circumstances{
 		OwnKeyStream: func() bool { return t.hasOwnKeyStream(addr, f.Session) }, Together: !seen.passed && seen.together(occasionOf(r)),
 	})
-	return kinship != repair.Unknown || seen.hasSource(r.Frame()), kinship != repair.Proved && t.level().Has(levels.ProvedVerdicts)
+	return kinship != repair.Unknown || seen.hasSource(r.Frame()), kinship != repair.Proved
 }
 
 func (s *sighting) hasSource(data []byte) bool {

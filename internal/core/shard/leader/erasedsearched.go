@@ -4,15 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/held"
 	"fernmoor.example/reweave/internal/core/shard/record"
-	"fernmoor.example/reweave/internal/core/shard/table"
 	"fernmoor.example/reweave/internal/core/timing"
 )
 
@@ -61,25 +58,6 @@ func (t dating) came(now time.Duration, age record.Age) entry.Came {
 		came.Earliest = max(1, now+t.skew-time.Duration(age.WaitedS)*time.Second-timing.CopiesLast)
 	}
 	return came
-}
-
-// storable returns what an entry may say of that at the shard's level.
-func (t dating) storable(came entry.Came) entry.Came {
-	if !t.level().Has(levels.ErasureEpochs) {
-		return entry.Came{}
-	}
-	return came
-}
-
-// mustWithhold stands in for the shard at a level whose entries cannot date a frame. It reports whether
-// a session's meter, or another that has had its keys, has been erased since a copy that the shard no longer holds.
-func (t dating) mustWithhold(r table.Row, came entry.Came) bool {
-	if t.storable(came).Earliest == came.Earliest {
-		return false
-	}
-	m := t.shard.Sessions.At(r)
-	_, ended := t.shard.Sessions.SharingKeys(m.EUI(), m.Addr(), m.NwkSKey())
-	return slices.ContainsFunc(append(ended, r), func(r table.Row) bool { return t.shard.ErasedSince(t.shard.Sessions.At(r).EUI(), came.Earliest) })
 }
 
 // epochWatch brings a shard into the others' epoch if it has missed an erasure, as after a call that failed or an

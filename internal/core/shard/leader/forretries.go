@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/verify"
@@ -13,7 +12,6 @@ import (
 // forRetries implements retry.Leader.
 type forRetries struct{ t *term }
 
-func (f forRetries) Level() levels.Level                   { return f.t.level() }
 func (f forRetries) Clock(now time.Duration) time.Duration { return now + f.t.skew }
 func (f forRetries) Room() uint64                          { return f.t.KeptRoom }
 func (f forRetries) Budget() *verify.Budget                { return f.t.Budget }

@@ -6,7 +6,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/admit"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/held"
 	"fernmoor.example/reweave/internal/core/shard/kept"
@@ -85,8 +84,7 @@ const othersPart = 4
 func (k *keeper) isNewcomer(r record.Report) bool {
 	const timesItsOwn = 4
 	store := k.shard.Kept
-	return k.shard.Level().Has(levels.RoomForNewRanges) &&
-		store.Bytes()+timesItsOwn*(kept.BytesInRange(store, k.addrOf(r))+k.unapplied+kept.SizeOf(r)) <= k.KeptRoom/8*3
+	return store.Bytes()+timesItsOwn*(kept.BytesInRange(store, k.addrOf(r))+k.unapplied+kept.SizeOf(r)) <= k.KeptRoom/8*3
 }
 
 // copyKey returns what tells a copy from others of its frame. Whether a plain frame is believed
@@ -158,7 +156,7 @@ func (k *keeper) countDropped(r record.Report) (first bool) {
 
 // leaveToSecondPass is countDropped for an intact frame, which stays in the verdict feed.
 func (k *keeper) leaveToSecondPass(r record.Report) {
-	if k.countDropped(r) && k.level().Has(levels.SecondPass) {
+	if k.countDropped(r) {
 		k.step(entry.Step{Code: entry.NoteDropped, Number: uint64(k.addrOf(r))})
 	}
 }
@@ -202,7 +200,7 @@ func (k *keeper) lastChance(now time.Duration, h *held.Copy) {
 // hadRoomForAny reports whether the last leader kept frames of every range, to judge by the room that is left.
 // Below the fourth level it may have been of a release that did not.
 func (t *term) hadRoomForAny() bool {
-	return t.shard.Level().Has(levels.RebuiltKept) && t.shard.Kept.Bytes() < t.KeptRoom/othersPart/4
+	return t.shard.Kept.Bytes() < t.KeptRoom/othersPart/4
 }
 
 func (k *keeper) tick(now time.Duration) {

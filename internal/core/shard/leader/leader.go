@@ -227,10 +227,9 @@ const groupsLast = 10 * time.Minute
 // A finding of a meter that was lately erased may be from before that, so it counts only if it is vouched for. Resolve then
 // returns the copy's report, once, and the caller should refer it to the meter's leader.
 func (l *Leader) Resolve(number uint64, f *record.Finding, vouched []byte) (refer record.Report) {
-	final := l.shard.Level().Has(levels.WholeErasures) // below it, a leader may vouch for an erased meter
-	if final && len(vouched) > 0 || !l.shard.ErasedSince(f.EUI, l.shard.Clock()-groupsLast) {
+	if len(vouched) > 0 || !l.shard.ErasedSince(f.EUI, l.shard.Clock()-groupsLast) {
 		l.searches.found(number, f, vouched)
-	} else if h := l.shard.Held.Get(number); final && h != nil && l.referred.Add(h.Report.Frame(), number, 0) {
+	} else if h := l.shard.Held.Get(number); h != nil && l.referred.Add(h.Report.Frame(), number, 0) {
 		return h.Report
 	}
 	return nil
@@ -254,7 +253,7 @@ func (l *Leader) isErased(addr frame.NwkAddr, f *record.Finding) bool {
 // that transmission is known, and otherwise the meters that may have sent it.
 func (l *Leader) Consider(addr frame.NwkAddr, r record.Report) (*record.Finding, []infer.Sender) {
 	layout := l.layoutOf(r)
-	if layout == nil || !searchable(layout, l.level()) {
+	if layout == nil {
 		return nil, nil
 	}
 	if f, ok := l.sibling(addr, r); ok && !l.isErased(addr, &f) {

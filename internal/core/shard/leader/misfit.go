@@ -5,9 +5,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
-	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/verify"
 )
 
@@ -41,7 +39,7 @@ func (c *checks) whyUnverified(u *unknown) api.Reason {
 		switch {
 		case !hasLength && signed(m, m.Usual().In(m.Sending(), 0), u):
 			return api.Reason_REASON_WRONG_LENGTH
-		case hasLength && signedOtherwise(m, header, u), !c.shard.Level().Has(levels.FullProfile) && c.signedAsFull(m, u):
+		case hasLength && signedOtherwise(m, header, u):
 			return api.Reason_REASON_WRONG_PROFILE
 		}
 		sends := c.shard.Sessions.Ways().Sends(m, u.layout)
@@ -67,13 +65,6 @@ func (c *checks) whyUnverified(u *unknown) api.Reason {
 func signedOtherwise(m record.Session, header record.Usual, u *unknown) bool {
 	return u.layout.Profile() == frame.Lean && slices.ContainsFunc([]frame.Profile{frame.Lean, frame.Spread}, func(p frame.Profile) bool {
 		return p != m.Sending() && signed(m, header.In(p, 0), u)
-	})
-}
-
-// signedAsFull reports whether a frame bears a session's tag as a full frame, which is read only at the third level.
-func (c *checks) signedAsFull(m record.Session, u *unknown) bool {
-	return u.layout.Profile() == frame.Lean && slices.ContainsFunc(c.shard.Sessions.Ways().AppendIn(nil, m, u.layout, frame.Full, verify.Expected), func(w sessions.Way) bool {
-		return signed(m, w.Usual, u)
 	})
 }
 
@@ -123,7 +114,7 @@ func (c *checks) isUnsure(r record.Report) bool {
 		return true
 	}
 	layout := c.layoutOf(r)
-	return c.shard.Level().Has(levels.FullProfile) && r.CRC() == api.RadioCRC_RADIO_CRC_ABSENT &&
+	return r.CRC() == api.RadioCRC_RADIO_CRC_ABSENT &&
 		(layout == nil || layout.Profile() == frame.Strong && !layout.Intact(r.Frame()))
 }
 

@@ -7,23 +7,14 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 	"fernmoor.example/reweave/internal/core/verify"
 )
 
-// searchable reports whether damaged copies of a layout go to the search.
-func searchable(l *frame.Layout, level levels.Level) bool {
-	return !l.HasOnlyMIC() || level.Has(levels.PlainRepairs)
-}
-
 // tryPlain is try for a plain frame. A candidate that fails is never kept, since its later trials would be paid as a clean frame's.
 func (c *checks) tryPlain(now time.Duration, request *control.Candidates) bool {
-	if !c.level().Has(levels.PlainRepairs) {
-		return false
-	}
 	layout := c.shard.Format.Layout(frame.Plain)
 	attempt := verify.Attempt{Station: lastOf(request.Reports).Payer(), Near: nearOf(request.Reports), Early: request.Early}
 	for _, candidate := range request.Candidates {

@@ -4,14 +4,13 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 // tellTime puts the time of day in the log ahead of any reports whose own is a guess. The accounts date those by their counters, and need a bound.
 func tellTime(l *Leader, now time.Duration, reports []byte) {
 	const every = time.Second
-	if l.UnixMs == nil || now < l.tellTimeAt || !l.level().Has(levels.BoundedGuesses) {
+	if l.UnixMs == nil || now < l.tellTimeAt {
 		return
 	}
 	for r := range record.Reports(reports) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
@@ -44,7 +43,7 @@ func (t *term) suggestsNewSession(rebuilt, sources []byte) bool {
 // its keys will bring a second pass. Nothing would for a sure one whose meter is registered.
 func (k *keeper) keepCandidate(now time.Duration, c *control.Candidate, request *control.Candidates) {
 	sources := request.Reports
-	if k.KeptRoom == 0 || !k.level().Has(levels.RebuiltKept) || k.copies.has(now, c.Frame, 0, hearingOf(sources)) {
+	if k.KeptRoom == 0 || k.copies.has(now, c.Frame, 0, hearingOf(sources)) {
 		return
 	}
 	layout := record.RebuiltLayout(k.shard.Format, c.Frame, sources)
@@ -62,8 +61,7 @@ func (k *keeper) keepCandidate(now time.Duration, c *control.Candidate, request 
 	} else if next == entry.FollowsSearch {
 		limit = k.KeptRoom
 	}
-	dates := dating{k.term}
-	came := dates.storable(dates.came(now, greatestAge(request, sources)))
+	came := dating{k.term}.came(now, greatestAge(request, sources))
 	if request.Again { // without a session it is left to the pass that its keys will bring
 		if c.Sure && k.mayHaveSender(addr, sources) {
 			k.keepAgain(k.KeptRoom, r, sources, came)

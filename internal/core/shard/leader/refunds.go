@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/retry"
 	"fernmoor.example/reweave/internal/core/shard/table"
@@ -13,9 +12,6 @@ import (
 
 // tendRefunds tells the budget what its refunds depend on. It should be called about once a second.
 func (t *term) tendRefunds() {
-	if !t.level().Has(levels.PlainRefunds) {
-		return
-	}
 	var lost int
 	if t.LostHistories != nil {
 		lost = t.LostHistories()
@@ -30,7 +26,7 @@ func (t *term) tendRefunds() {
 // dropErasedAppeals looks once in a term, and after each erasure. It also drops those that a split has left with the child that lacks their marks.
 func (t *term) dropErasedAppeals() {
 	last, _ := t.shard.Cold.LastErasure()
-	if t.appealsSweptTo > last || !t.level().Has(levels.DatedErasures) {
+	if t.appealsSweptTo > last {
 		return
 	}
 	t.appealsSweptTo = last + 1

@@ -7,7 +7,6 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/infer"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard/held"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -79,7 +78,7 @@ func (s *searches) watch(h *held.Copy) {
 		s.resolve(h, &f)
 		return
 	}
-	repairable := searchable(layout, s.level()) && !h.Intact()
+	repairable := !h.Intact()
 	faint := repairable && s.pressed() && s.isFaint(h, layout)
 	if faint && !s.shard.Sessions.AnyAtNwkAddr(addr) {
 		return
@@ -131,7 +130,7 @@ func (s *searches) found(number uint64, f *record.Finding, vouched []byte) {
 		r.Explain(f)
 	}
 	own := *f // which may have been presumed of another copy
-	own.Presumed = f.Presumed && bytes.Equal(heard, vouched) && s.level().Has(levels.ProvedVerdicts)
+	own.Presumed = f.Presumed && bytes.Equal(heard, vouched)
 	s.resolve(h, &own)
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/held"
 	"fernmoor.example/reweave/internal/core/shard/passes"
@@ -47,7 +46,7 @@ func (s SecondPass) NotAwaitingBacklog(now, reach time.Duration, halfway uint64,
 
 // OweSweep notes that keys have come for some addresses, or for all if none is given. It returns a mark for Stored.
 func (s SecondPass) OweSweep(addrs []frame.NwkAddr) (mark uint64) {
-	if s.l.level().Has(levels.SecondPass) && !s.l.shard.Sealed() {
+	if !s.l.shard.Sealed() {
 		s.l.step(entry.Step{Code: entry.NoteSweep, Data: passes.AppendAddrs(nil, addrs)})
 		return s.l.stepsWritten
 	}
@@ -73,12 +72,8 @@ func (s SecondPass) Advance(id uint64, to passes.Cursor) {
 
 // GiveWay is for a pass that waits for an absent replica. The next must not wait with it, since its reports may leave the history meanwhile.
 func (s SecondPass) GiveWay(p passes.Pass) {
-	switch {
-	case !s.l.shard.Passes.HoldsUpNext(p):
-	case s.l.level().Has(levels.MergedPasses):
+	if s.l.shard.Passes.HoldsUpNext(p) {
 		s.Advance(p.ID, passes.Again)
-	default:
-		s.Finish(p.ID)
 	}
 }
 
@@ -88,7 +83,7 @@ func (s SecondPass) Finish(id uint64) { s.l.step(entry.Step{Code: entry.FinishPa
 // Offer takes a report again, unless the risk budget has nothing to spare for it, or it needs room that is not there.
 func (s SecondPass) Offer(now time.Duration, r record.Report, age record.Age) (taken bool) {
 	l, layout := s.l, s.l.layoutOf(r)
-	if l.shard.Sealed() || !l.level().Has(levels.SecondPass) || !l.Budget.Ample(now) {
+	if l.shard.Sealed() || !l.Budget.Ample(now) {
 		return false
 	}
 	h := held.NewAgain(r, age, now+l.skew)
@@ -96,7 +91,7 @@ func (s SecondPass) Offer(now time.Duration, r record.Report, age record.Age) (t
 	case layout == nil:
 	case r.CRC() != api.RadioCRC_RADIO_CRC_BAD && layout.Intact(r.Frame()):
 		return s.offerIntact(now, h, layout, dating{l.term}.came(now, age))
-	case searchable(layout, l.level()):
+	default:
 		addr := layout.NwkAddr(r.Frame())
 		h.Reason = l.checks.whyUnexplained(shown{report: r, layout: layout, addr: addr})
 		l.searches.search(&SearchRequest{Copy: h, addr: addr}, nil)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
@@ -41,7 +40,7 @@ func (s *sweeps) freeRows(clock time.Duration) {
 	all, sweeping := s.shard.Sessions, s.Sweeping.OrUsual()
 	spare := cmp.Or(sweeping.Spare, max(4096, all.Rows()/16))
 	sparse := all.Rows()-all.Used() >= spare
-	if s.shard.Level() == levels.First || uint64(all.Used()) == all.Live() && !sparse {
+	if uint64(all.Used()) == all.Live() && !sparse {
 		s.at = clock
 		return
 	}

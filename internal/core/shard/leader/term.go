@@ -59,7 +59,7 @@ type term struct {
 }
 
 // level is the one at which what is written now is applied.
-func (t *term) level() levels.Level { return max(levels.Second, t.raisedTo, t.shard.Level()) }
+func (t *term) level() levels.Level { return max(t.raisedTo, t.shard.Level()) }
 
 // nudge writes an operation that does nothing, so that an idle shard gets an entry, and its clock moves.
 func (t *term) nudge() { t.log.GiveUp(0) }
@@ -164,7 +164,7 @@ func (t *term) tryIntact(now time.Duration, r record.Report, layout *frame.Layou
 	if len(meters) == 0 {
 		return verify.Result{}
 	}
-	if layout.HasOnlyMIC() && t.shard.Level() > levels.First { // which kept no time of hearing
+	if layout.HasOnlyMIC() {
 		t.shard.noteSilences(meters, now+t.skew)
 	}
 	for i := 0; i < len(meters) && !layout.HasOnlyMIC(); i++ {

@@ -117,9 +117,7 @@ func (k *rounds) conclude(r *Round, result *verify.Resolution) {
 	}
 	k.renew(a, result.FirstOwed)
 	k.noteUnconfirmed(addr, result.Unconfirmed)
-	if len(result.Proven) < r.waiting[addr] || r.unread > 0 {
-		k.legacyProlong(addr)
-	} else {
+	if len(result.Proven) >= r.waiting[addr] && r.unread <= 0 {
 		k.reportEmptied(r, a.frames)
 	}
 	if result.Starved && a.resolver.Unprompted { // it gets no paid searches now
@@ -160,7 +158,7 @@ func (k *rounds) offer(f keptFrame, p entry.Proof) bool {
 	}
 	k.leader.Write(entry.Step{Code: entry.DeliverFrame, Number: f.offset, Proof: p, Report: f.report, Data: f.sources})
 	// One whose counter is forgotten gets its verdict, and goes on waiting. It must not call for another round.
-	if k.third() && k.shard.Counters.State(p.Session, p.FCnt) == counters.Forgotten {
+	if k.shard.Counters.State(p.Session, p.FCnt) == counters.Forgotten {
 		k.savings.noteProven(nameOf(f.report))
 		return false
 	}
@@ -213,9 +211,6 @@ func (k *rounds) searchUnknown(r *Round, result *verify.Resolution) {
 
 // isOpenToKept reports whether the shard should hear that no frame waits at an address.
 func (k *rounds) isOpenToKept(addr frame.DevAddr) bool {
-	if !k.third() {
-		return false
-	}
 	for r := range k.shard.Sessions.Find(addr) {
 		if k.shard.Counters.OpenToKeptBelow(r) > 0 {
 			return true

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -103,8 +102,6 @@ func (s *jobs) compact() {
 }
 
 func (s *jobs) clock() time.Duration { return s.leader.Clock(s.now) }
-
-func (s *jobs) third() bool { return s.leader.Level().Has(levels.KeptUntilDelivered) }
 
 func (s *jobs) layoutOf(r record.Report) *frame.Layout { return r.Layout(s.shard.Format) }
 

@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/cold"
 	"fernmoor.example/reweave/internal/core/shard/counters"
@@ -45,8 +44,6 @@ type Shard struct {
 
 // Leader is what a Queue needs of the one that runs it.
 type Leader interface {
-	// Level is the one at which what is written now is applied.
-	Level() levels.Level
 	// Clock turns the node's time into the shard's.
 	Clock(now time.Duration) time.Duration
 	// ClockBeganMs returns the time of day at which that clock would have begun, had it never stood still.
@@ -196,7 +193,7 @@ func (q *Queue) Tick(now time.Duration, rate float64) *Round {
 func (q *Queue) TickShut(now time.Duration) *Round {
 	const work = 1000
 	q.now, q.shut = now, true
-	if now >= q.sayShutAt && q.leader.Level().Has(levels.ShutShardsHold) {
+	if now >= q.sayShutAt {
 		q.sayShutAt = now + time.Hour
 		q.leader.Write(entry.Step{Code: entry.NoteShut})
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
@@ -107,7 +106,7 @@ func (s *jobs) mayRenewUnsearched() bool {
 }
 
 func (s *jobs) mayRenew() bool {
-	return s.leader.Level().Has(levels.RenewedFrames) && s.shard.Kept.Bytes() < s.leader.Room()/renewalsPart
+	return s.shard.Kept.Bytes() < s.leader.Room()/renewalsPart
 }
 
 // awaitsExpiry reports whether the next due address should wait, briefly, for the renewals after a leap of the clock. Those hold all
@@ -162,7 +161,7 @@ func (k *rounds) renew(a *attempt, firstOwed bool) {
 // That includes an heir's from before the erasure, though the former holder's mark bears the earlier time of the handover.
 func (k *rounds) renewalOf(f keptFrame) entry.Step {
 	step := entry.Step{Code: entry.RenewFrame, Number: f.offset, Report: f.report, Data: f.sources}
-	if !k.leader.Level().Has(levels.OwnRenewals) || !k.mayBeErased(f) && !k.leader.FollowsMarks(f.addr, f.reports()) {
+	if !k.mayBeErased(f) && !k.leader.FollowsMarks(f.addr, f.reports()) {
 		return step
 	}
 	all, layout := k.shard.Sessions, k.layoutOf(f.report)

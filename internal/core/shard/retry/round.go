@@ -136,7 +136,7 @@ func (k *rounds) step(work int) (used int) {
 			k.leader.Write(entry.Step{Code: entry.MoveFrame, Number: f.offset, Report: f.report, Data: f.sources})
 			used += deliveryWork
 		case k.isOvertaken(r, r.frames[0].addr):
-			k.legacyProlong(pop(&r.frames).addr)
+			pop(&r.frames)
 			used++
 		default:
 			r.current = k.newAttempt(r)
@@ -258,7 +258,6 @@ func (k *rounds) endForSavings(r *Round) {
 // postponeAll is for a Round that may lack some of its addresses' frames.
 func (k *rounds) postponeAll(r *Round, lasts time.Duration) {
 	for _, addr := range r.addrs {
-		k.legacyProlong(addr)
 		k.postpone(k.at(addr), lasts)
 	}
 }

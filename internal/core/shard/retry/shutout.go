@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/verify"
@@ -32,18 +31,13 @@ func resumeShutOut(stored kept.ShutOut, now time.Duration) shutOut {
 // noteShutOut takes the result of each look that a put has set off.
 func (k *rounds) noteShutOut(addr frame.DevAddr, result *verify.Resolution) {
 	s := &k.shutOut
-	store := func(step entry.Step) {
-		if k.leader.Level().Has(levels.StoredSecondLooks) {
-			k.leader.Write(step)
-		}
-	}
 	if s.lookedAt = k.now; result.ShutOut {
 		s.addrs = append(s.addrs[max(0, len(s.addrs)+1-kept.MostShutOut):], addr)
-		store(entry.Step{Code: entry.NoteShutOut, Number: uint64(addr)})
+		k.leader.Write(entry.Step{Code: entry.NoteShutOut, Number: uint64(addr)})
 	}
 	if result.Readmitted {
 		s.readmitted, s.readmittedAt = true, k.now
-		store(entry.Step{Code: entry.NoteReadmitted})
+		k.leader.Write(entry.Step{Code: entry.NoteReadmitted})
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
-// LargestCrowd is how many meters the fourth level lets share an address. Each put and each frame there looks at them all.
+// LargestCrowd is the most meters that any shard has at one address. Each put and each frame there looks at them all.
 const LargestCrowd = 1024
 
 // CrowdedOut reports whether a session's address has no room for its meter. One that has a live session there can always get

@@ -22,13 +22,10 @@ const (
 	struckBit    = ^record.ShortIDBits
 )
 
-// Directory lists the sessions of the meters whose home a shard is.
+// Directory lists the sessions of the meters whose home a shard is. A struck session stays listed until its row
+// is freed, since an erasure needs its address.
 type Directory struct {
 	rows table.Packed
-	// firstLevel says that there are no pending sessions, and that all struck ones stay listed.
-	firstLevel bool
-	// keepsStruck says that a struck session stays listed until its row is freed, since an erasure needs its address.
-	keepsStruck bool
 	// dividers is their number, once counted is set. It is not stored.
 	dividers   uint64
 	counted    bool
@@ -36,9 +33,9 @@ type Directory struct {
 	listedRows []table.Row // scratch
 }
 
-// NewDirectory returns an empty one, at the first level.
+// NewDirectory returns an empty one.
 func NewDirectory() *Directory {
-	return &Directory{rows: table.NewPacked(listingBytes, table.First8Bytes), firstLevel: true}
+	return &Directory{rows: table.NewPacked(listingBytes, table.First8Bytes)}
 }
 
 // Table returns the one that an image holds.
@@ -52,7 +49,7 @@ func (s *Directory) Check() error {
 		}
 		eui := table.First8Bytes(s.rows.At(r))
 		roll := s.rollOf(eui)
-		if slices.ContainsFunc(slices.Concat(roll.confirmed, roll.pending), func(l listing) bool { return l.struck() || !s.firstLevel && l == dividerOf(eui) }) {
+		if slices.ContainsFunc(slices.Concat(roll.confirmed, roll.pending), func(l listing) bool { return l.struck() || l == dividerOf(eui) }) {
 			return fmt.Errorf("the listings of meter %s are out of order", frame.EUI64(eui))
 		}
 	}
@@ -131,7 +128,7 @@ func (s *Directory) rollOf(eui uint64) (r roll) {
 		struck++
 	}
 	r.struck, r.confirmed = all[:struck], all[struck:]
-	if at := slices.Index(r.confirmed, dividerOf(eui)); at >= 0 && !s.firstLevel {
+	if at := slices.Index(r.confirmed, dividerOf(eui)); at >= 0 {
 		r.confirmed, r.pending = r.confirmed[:at], slices.Clone(r.confirmed[at+1:])
 	}
 	return r
@@ -143,7 +140,7 @@ func (s *Directory) setRoll(eui uint64, r roll) {
 		s.dividers++
 	}
 	rows := s.listingRows(eui)
-	if !s.firstLevel && slices.ContainsFunc(rows, s.isDivider) {
+	if slices.ContainsFunc(rows, s.isDivider) {
 		s.dividers--
 	}
 	if len(all) > len(rows) {
@@ -189,7 +186,7 @@ func (s *Directory) Enrol(refs []*control.SessionRef) *control.Result {
 	for i, ref := range refs {
 		table.WarmAhead(s.rows.Table, refs, i, (*control.SessionRef).GetDevEui)
 		r := s.rollOf(ref.DevEui)
-		standing, replaced := r.enter(listingOf(ref), ref.Pending && !s.firstLevel)
+		standing, replaced := r.enter(listingOf(ref), ref.Pending)
 		result.Standings[i] = standing
 		if standing == control.Standing_STANDING_SUPERSEDED {
 			continue
@@ -201,9 +198,6 @@ func (s *Directory) Enrol(refs []*control.SessionRef) *control.Result {
 			result.Beside = append(result.Beside, r.beside(listingOf(ref)).ref())
 		}
 		if standing != control.Standing_STANDING_KNOWN {
-			if !s.firstLevel && !s.keepsStruck {
-				r.struck = legacyStruck(r.struck)
-			}
 			s.setRoll(ref.DevEui, r)
 		}
 	}
@@ -302,9 +296,6 @@ func (s *Directory) Relist(refs []*control.SessionRef) *control.Result {
 
 // Struck returns the sessions of removed meters in one of so many parts of the directory.
 func (s *Directory) Struck(part, parts int) (refs []*control.SessionRef) {
-	if s.firstLevel {
-		return nil
-	}
 	const stripe = 64 // rows, so that a part does not change as the directory grows
 	for first := part * stripe; first < s.rows.Rows(); first += parts * stripe {
 		for r := first; r < min(first+stripe, s.rows.Rows()); r++ {
@@ -331,10 +322,7 @@ func (s *Directory) List(euis []uint64, strike bool) *control.Result {
 			all[i] = l.asStruck()
 		}
 		if strike && len(all) > len(r.struck) {
-			if s.keepsStruck {
-				all = lastOfEach(all)
-			}
-			s.setRoll(eui, roll{struck: all})
+			s.setRoll(eui, roll{struck: lastOfEach(all)})
 			result.Struck = append(result.Struck, eui)
 		}
 	}

@@ -36,7 +36,7 @@ func TestTheDirectoryOrdersSessionsLikeAList(t *testing.T) {
 					replaced  []entry
 				)
 				for _, eui := range rapid.SliceOfN(anEUI, 1, 20).Draw(t, "meters") {
-					e := entry{eui, rapid.Uint32Range(0, 1).Draw(t, "address"), rapid.SampledFrom([]uint32{1, 2, struckBit - 1}).Draw(t, "id")}
+					e := entry{eui, rapid.Uint32Range(0, 1).Draw(t, "address"), rapid.SampledFrom([]uint32{2, 3, struckBit - 1}).Draw(t, "id")}
 					refs = append(refs, &control.SessionRef{DevEui: eui, DevAddr: e.addr, ShortId: e.name})
 					standing := control.Standing_STANDING_KNOWN
 					if at := slices.Index(live[eui], e); at < 0 {
@@ -63,7 +63,13 @@ func TestTheDirectoryOrdersSessionsLikeAList(t *testing.T) {
 				if !slices.Equal(entries(r.Refs), ever[eui]) || (len(r.Struck) == 1) != (strike && len(live[eui]) > 0) {
 					t.Fatalf("got %v, with %v live of %v", r, live[eui], ever[eui])
 				}
-				if strike {
+				if all := ever[eui]; strike { // each stays listed once, at its last place
+					ever[eui] = nil
+					for i, e := range all {
+						if !slices.Contains(all[i+1:], e) {
+							ever[eui] = append(ever[eui], e)
+						}
+					}
 					delete(live, eui)
 				}
 			},

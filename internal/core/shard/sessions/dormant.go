@@ -4,27 +4,21 @@ import (
 	"fmt"
 	"slices"
 
-	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
-// Dormant has the sessions that ended because their meters were disabled, from the fourth level on. A meter may return with
-// other keys, and nobody else then has those that its waiting frames need. From the fifth level on the keys are cold, and zeros here.
+// Dormant has the sessions that ended because their meters were disabled. A meter may return with
+// other keys, and nobody else then has those that its waiting frames need. The keys are cold.
 // A disabled twin is here too, though its session stays live until its conflict ends.
 type Dormant struct {
-	rows    *table.Table
-	keyless bool
+	rows *table.Table
 }
 
 // sleeper is a row of that table.
 //
-//	| session's row, plus 1 (4) | NwkSKey (16) | AppSKey (16) | doubt (4) | suspended (1) | counter unknown (1) |
-//
-// From the sixth level on, the place of the NwkSKey begins with | when it was suspended, in Unix ms, or 0 (8) |.
+//	| session's row, plus 1 (4) | when it was suspended, in Unix ms, or 0 (8) | zeros (24) | doubt (4) | suspended (1) | counter unknown (1) |
 type sleeper []byte
 
 const (
@@ -40,7 +34,6 @@ func (s sleeper) doubt() doubt    { return doubt(le.Uint32(s[sleeperDoubtAt:])) 
 func (s sleeper) suspended() bool { return s[sleeperSuspendedAt] != 0 }
 func (s sleeper) sinceMs() int64  { return int64(le.Uint64(s[sleeperSinceAt:])) }
 
-// suspend takes the time from the sixth level on, and 0 before.
 func (s sleeper) suspend(d doubt, unixMs int64) {
 	if unixMs != 0 && s.sinceMs() == 0 {
 		le.PutUint64(s[sleeperSinceAt:], uint64(unixMs))
@@ -75,9 +68,6 @@ func (d *Dormant) Has(r table.Row) bool {
 func (d *Dormant) Add(s *Store, r table.Row) {
 	m, fresh := s.At(r), make(sleeper, sleeperBytes)
 	le.PutUint32(fresh, uint32(r)+1)
-	if !d.keyless {
-		copy(fresh[4:], m[record.NwkSKeyAt:record.ProfileAt])
-	}
 	if m.Suspended() {
 		fresh.suspend(s.doubts[r], s.SuspendedMs(r))
 	}
@@ -94,7 +84,7 @@ func (d *Dormant) Drop(r table.Row) {
 	}
 }
 
-// Suspend is Doubts.Suspend for a session that may be dormant. The time is 0 below the sixth level.
+// Suspend is Doubts.Suspend for a session that may be dormant.
 func (d *Dormant) Suspend(r table.Row, other []byte, unixMs int64) {
 	if at, has := d.find(r); has {
 		sleeper(d.rows.Edit(at)).suspend(doubtOf(other), unixMs)
@@ -110,22 +100,18 @@ func (d *Dormant) Compare(store *Store, r table.Row, atServer []byte, unixMs int
 	}
 	s := sleeper(d.rows.At(at))
 	own := FingerprintOf(store.At(r))
-	if !d.keyless {
-		own = new(new(frame.Key(s[sleeperAppSKeyAt:])).Fingerprint())[:]
-	}
 	if !slices.Equal(own, atServer) {
 		d.Suspend(r, atServer, unixMs)
 	} else if s.suspended() {
-		if clear(d.rows.Edit(at)[sleeperDoubtAt:sleeperUnknownAt]); d.keyless {
-			le.PutUint64(d.rows.Edit(at)[sleeperSinceAt:], 0)
-		}
+		clear(d.rows.Edit(at)[sleeperDoubtAt:sleeperUnknownAt])
+		le.PutUint64(d.rows.Edit(at)[sleeperSinceAt:], 0)
 	}
 	if store.lapses.IsThawed(r) {
 		d.LendDoubt(store, r)
 	}
 }
 
-// SuspendedMs returns when a session that may be dormant was suspended, or 0. The keys must be cold.
+// SuspendedMs returns when a session that may be dormant was suspended, or 0.
 func (d *Dormant) SuspendedMs(r table.Row) int64 {
 	if at, has := d.find(r); has {
 		return sleeper(d.rows.At(at)).sinceMs()
@@ -142,45 +128,20 @@ func (d *Dormant) LendDoubt(s *Store, r table.Row) {
 func (s sleeper) lendDoubt(to *Store, r table.Row) {
 	if to.Doubts().settle(r); s.suspended() {
 		to.edit(r).SetSuspended(true)
-		if to.doubts[r] = s.doubt(); to.Level.Has(levels.FormerAppSKeys) {
-			SuccessionOf(to).NoteSuspension(r, s.sinceMs())
-		}
+		to.doubts[r] = s.doubt()
+		SuccessionOf(to).NoteSuspension(r, s.sinceMs())
 	}
 }
 
-func (s sleeper) meter(m record.Session) *api.Meter {
-	return &api.Meter{
-		DevEui: m.EUI(), DevAddr: uint32(m.Addr()), CounterUnknown: s[sleeperUnknownAt] != 0,
-		NwkSKey: s[4:sleeperAppSKeyAt], AppSKey: s[sleeperAppSKeyAt:sleeperDoubtAt],
-	}
-}
-
-// GiveUpKeys takes the table to the fifth level. It gives take the cold form of each session that has ended.
-func (d *Dormant) GiveUpKeys(s *Store, take func(table.Row, *control.ColdKeys)) {
-	d.keyless = true
-	for at := range table.Row(d.rows.Rows()) {
-		if table.IsFree(d.rows.At(at)) {
-			continue
-		}
-		one := sleeper(d.rows.Edit(at))
-		if r := table.Row(le.Uint32(one) - 1); s.At(r).Is(record.Ended) {
-			keys, m := ChillOf(s).Keys(r), one.meter(s.At(r))
-			keys.Meter.NwkSKey, keys.Meter.AppSKey, keys.Meter.CounterUnknown = m.NwkSKey, m.AppSKey, m.CounterUnknown
-			take(r, keys)
-		}
-		clear(one[4:sleeperDoubtAt])
-	}
-}
-
-// Wake gives a dormant session's meter and keys to start, which reports whether it has made the session current. It is then suspended if it was before.
-func (d *Dormant) Wake(s *Store, r table.Row, start func(*api.Meter) bool) (woken bool) {
+// Wake calls start for a dormant session, which reports whether it has made the session current. It is then suspended if it was before.
+func (d *Dormant) Wake(s *Store, r table.Row, start func() bool) (woken bool) {
 	at, has := d.find(r)
 	if !has {
 		return false
 	}
 	was := sleeper(slices.Clone(d.rows.At(at)))
 	d.rows.Remove(at)
-	if woken = start(was.meter(s.At(r))); woken {
+	if woken = start(); woken {
 		was.lendDoubt(s, r)
 	}
 	return woken

@@ -11,7 +11,6 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
-// A replica of release 0.6 rewrites the roll for each reference, and must end with the same rows.
 func TestARollThatIsWrittenOnceHasTheRowsOfOneThatIsWrittenEachTime(t *testing.T) {
 	someRefs := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) *control.SessionRef {
 		return &control.SessionRef{
@@ -20,7 +19,6 @@ func TestARollThatIsWrittenOnceHasTheRowsOfOneThatIsWrittenEachTime(t *testing.T
 	}), 1, 12)
 	rapid.Check(t, func(t *rapid.T) {
 		once, each := NewDirectory(), NewDirectory()
-		once.firstLevel, each.firstLevel = false, false
 		once.Pending()
 		rewrite := func(refs []*control.SessionRef, edit func(r *roll, is func(listing) bool, l listing)) {
 			for _, ref := range refs {
@@ -33,12 +31,10 @@ func TestARollThatIsWrittenOnceHasTheRowsOfOneThatIsWrittenEachTime(t *testing.T
 		t.Repeat(map[string]func(*rapid.T){
 			"enrol": func(t *rapid.T) {
 				refs := someRefs.Draw(t, "refs")
-				once.keepsStruck, each.keepsStruck = true, true
 				once.Enrol(refs)
 				each.Enrol(refs)
 			},
 			"strike": func(*rapid.T) {
-				once.keepsStruck, each.keepsStruck = false, false // so that one is struck twice
 				once.List([]uint64{1}, true)
 				each.List([]uint64{1}, true)
 			},
@@ -80,7 +76,6 @@ func TestARollThatIsWrittenOnceHasTheRowsOfOneThatIsWrittenEachTime(t *testing.T
 
 func TestAMeterThatKeepsJoiningHasItsRollReadOnce(t *testing.T) {
 	s := NewDirectory()
-	s.firstLevel, s.keepsStruck = false, true
 	var refs []*control.SessionRef
 	for id := range uint32(1000) {
 		refs = append(refs, &control.SessionRef{DevEui: 1, DevAddr: 7, ShortId: id + 2, Pending: id > 0})

@@ -32,9 +32,9 @@ var ErrFull = control.Failure(codes.ResourceExhausted, "a shard holds at most 16
 const keyPrintAt, movedToAt, freeAt = record.NwkSKeyAt, record.NwkSKeyAt, record.NwkSKeyAt + len(keyPrint{})
 
 // A reading changes the next counter, the window, and the bytes from the flags on.
-func shapeOf(width int) table.Shape {
-	return table.NewShape(width,
-		table.Stretch{From: record.NextAt, To: record.EUIAt}, table.Stretch{From: record.WindowAt, To: record.NwkSKeyAt}, table.Stretch{From: record.FlagsAt, To: width})
+func rowShape() table.Shape {
+	return table.NewShape(record.SessionBytes,
+		table.Stretch{From: record.NextAt, To: record.EUIAt}, table.Stretch{From: record.WindowAt, To: record.NwkSKeyAt}, table.Stretch{From: record.FlagsAt, To: record.SessionBytes})
 }
 
 // Store holds a shard's sessions.
@@ -52,10 +52,10 @@ type expiry struct {
 	at      time.Duration
 }
 
-// New returns an empty store, at the first level. format is of the cluster's own reading length.
+// New returns an empty store. format is of the cluster's own reading length.
 func New(format *frame.Format) *Store {
 	s := &Store{View: View{format: format, rows: table.New(record.SessionBytes, table.First4Bytes), kinds: newKinds(), lapses: Lapses{}, formerKeys: FormerKeys{}, conflicts: map[table.Row]bool{}}, doubts: map[table.Row]doubt{}}
-	s.rows.StoreAs(shapeOf(firstSessionBytes))
+	s.rows.StoreAs(rowShape())
 	return s
 }
 

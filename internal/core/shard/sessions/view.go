@@ -16,7 +16,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
@@ -26,13 +25,9 @@ var le = binary.LittleEndian
 
 // View reads a shard's sessions.
 type View struct {
-	format *frame.Format
-	rows   *table.Table
-	kinds  kinds
-	// anyProfile says that a meter may send another profile than it is registered with.
-	anyProfile bool
-	// Level is the shard's.
-	Level      levels.Level
+	format     *frame.Format
+	rows       *table.Table
+	kinds      kinds
 	lapses     Lapses
 	formerKeys FormerKeys
 	witness    Witness // may be nil

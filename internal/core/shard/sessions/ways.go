@@ -6,7 +6,6 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/history"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/verify"
 )
@@ -64,7 +63,7 @@ func (s Ways) Append(ways []Way, m record.Session, layout *frame.Layout) []Way {
 
 func (s Ways) appendInOwnVersion(ways []Way, m record.Session, layout *frame.Layout) []Way {
 	sending, registered := m.Sending(), m.Profile()
-	if layout.Profile() == frame.Strong || !s.v.anyProfile && !record.HasLeanCode(registered) {
+	if layout.Profile() == frame.Strong {
 		return s.AppendIn(ways, m, layout, frame.Lean, verify.Expected)
 	}
 	others := verify.Possible
@@ -75,7 +74,7 @@ func (s Ways) appendInOwnVersion(ways []Way, m record.Session, layout *frame.Lay
 		ways, others = s.AppendIn(ways, m, layout, registered, verify.Possible), verify.Remote
 	}
 	for _, p := range [...]frame.Profile{frame.Full, frame.Spread, frame.Lean} {
-		if s.v.anyProfile && p != sending && p != registered {
+		if p != sending && p != registered {
 			ways = s.AppendIn(ways, m, layout, p, others)
 		}
 	}
@@ -160,7 +159,7 @@ const AnyPort = 255
 // TraceKind returns the kind of a meter's repairable readings of some length, if it has such.
 // Those on ports 0 and 226 are left out, since repair would need the network key for them.
 func (s Ways) TraceKind(m record.Session, readingLen int) (history.Kind, bool) {
-	if m.Sending().IsStandard() && !s.v.Level.Has(levels.PlainRepairs) || readingLen < 1 || readingLen > frame.MaxReadingLen {
+	if readingLen < 1 || readingLen > frame.MaxReadingLen {
 		return history.Kind{}, false
 	}
 	header, ok := s.HeaderFor(m, readingLen)

@@ -5,7 +5,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
@@ -40,7 +39,7 @@ func (s Recovery) Unput(r table.Row) {
 // WitnessedKey returns the AppSKey with which the lost cluster decrypted a frame. If the session does not have that key, it
 // may have been a mistake, or right for a while. The result is then a stand-in, and the frame comes as ciphertext.
 func (v *View) WitnessedKey(r table.Row, fcnt uint32) (appKey frame.Key, witnessed bool) {
-	if v.witness == nil || !v.Level.Has(levels.WitnessedFrames) {
+	if v.witness == nil {
 		return appKey, false
 	}
 	m := v.At(r)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 	"fernmoor.example/reweave/internal/core/timing"
@@ -55,11 +54,8 @@ type Accounts struct {
 	rebuiltMs [3]uint64
 	losses    notes
 
-	// Level is the shard's.
-	Level levels.Level
-	// Until fourthLevel is set, the rules in legacy.go hold, and unheard stands for the ledgers.
-	fourthLevel bool
-	unheard     notes
+	// unheard is only stored. It may have rows from before the ledgers.
+	unheard notes
 
 	Schedule Schedule
 	Ledgers  Ledgers
@@ -170,12 +166,10 @@ func (as *Accounts) CountReading(r table.Row, fcnt uint32, first record.Report, 
 	if as.rescues.added%(mostNotes/2) == 0 {
 		as.rebuilt.fill(&as.rescues)
 	}
-	if as.fourthLevel {
-		as.Ledgers.edit(r).markRescued(fcnt)
-		as.rebuiltMs[0] = max(as.rebuiltMs[0], uint64(max(first.UnixMs(), 1)))
-		if as.rescues.added%(mostNotes/2) == 0 {
-			copy(as.rebuiltMs[1:], as.rebuiltMs[:])
-		}
+	as.Ledgers.edit(r).markRescued(fcnt)
+	as.rebuiltMs[0] = max(as.rebuiltMs[0], uint64(max(first.UnixMs(), 1)))
+	if as.rescues.added%(mostNotes/2) == 0 {
+		copy(as.rebuiltMs[1:], as.rebuiltMs[:])
 	}
 }
 
@@ -231,15 +225,15 @@ func (as *Accounts) MayLackNote(session uint64, fcnt uint32, r record.Report) bo
 
 func isPastNotes(as *Accounts, r record.Report) bool {
 	const retransmittedWithinMs = 30_000
-	return as.fourthLevel && as.rescues.added > mostNotes &&
-		(r.UnixMs() <= int64(as.rebuiltMs[2])+retransmittedWithinMs || r.TimeUncertain() && as.Level.Has(levels.UncheckedCopies))
+	return as.rescues.added > mostNotes &&
+		(r.UnixMs() <= int64(as.rebuiltMs[2])+retransmittedWithinMs || r.TimeUncertain())
 }
 
 // Unrescue must follow HeardClean, if the session's row is known. wasRescue is what that returned.
 // It takes back a rescue that has no note, from accounts of the copy's type and day. If the ledger has moved on too, it counts the copy as unchecked.
 func (as *Accounts) Unrescue(r table.Row, fcnt uint32, wasRescue bool, clean record.Report) {
 	if l, m := as.Ledgers.of(r), record.Session(as.sessions.Rows.At(r)); !l.isRescued(fcnt) {
-		if fcnt < l.top() && !l.covers(fcnt) && as.Level.Has(levels.UncheckedCopies) && as.rescues.about(m.ID(), fcnt) == nil {
+		if fcnt < l.top() && !l.covers(fcnt) && as.rescues.about(m.ID(), fcnt) == nil {
 			as.Schedule.belated.add(as.originOf(m, clean), rescuedAt, 1)
 		}
 		return
@@ -264,9 +258,6 @@ func (as *Accounts) takeRescueBack(o origin, airtime uint64) {
 // findRescue returns the accounts that a counted rescue may leave, and the air time that goes with it.
 // From the fourth level on, one that had no note may have been taken from its own.
 func findRescue(as *Accounts, o origin, airtime uint64) ([2]account, uint64) {
-	if !as.fourthLevel {
-		return as.open(o), airtime
-	}
 	if as.rescued.counted-as.rescued.back == 1 {
 		airtime = as.retryAirtime
 	}

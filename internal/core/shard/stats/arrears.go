@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
@@ -147,7 +146,7 @@ func (a arrears) message(skipped uint32, deviceType string) *api.Arrears {
 
 // Await has a session remember when it began, which a change of its interval would erase, and which it cannot know without one.
 func (as Arrears) Await(r table.Row, nowMs int64) {
-	if as.s.accounts.Level.Has(levels.Arrears) && len(as.of(r, beginning)) == 0 {
+	if len(as.of(r, beginning)) == 0 {
 		as.add(arrears{row: r, kind: beginning, sinceMs: as.zeroMs(r, nowMs)})
 	}
 }
@@ -166,7 +165,7 @@ func (as Arrears) zeroMs(r table.Row, nowMs int64) int64 {
 
 // Adopt notes what an earlier session of the meter counts as unheard. Doing so again clears nothing twice.
 func (as Arrears) Adopt(r table.Row, earlier *api.Arrears, nowMs int64) {
-	if earlier.GetIntervalS() == 0 || !as.s.accounts.Level.Has(levels.Arrears) {
+	if earlier.GetIntervalS() == 0 {
 		return
 	}
 	a := arrears{row: r, kind: beforeSession, sinceMs: earlier.SinceUnixMs, stepMs: 1000 * int64(earlier.IntervalS), station: earlier.LastStation}
@@ -224,7 +223,7 @@ func (as Arrears) SetAside(r table.Row, nowMs int64) {
 	as.s.Hearings().KeepLastReading(r, nowMs)
 	defer as.s.StopExpecting(r, nowMs)
 	m, b := record.Session(as.s.sessions.Rows.At(r)), as.s.of(r)
-	if !as.s.accounts.Level.Has(levels.Arrears) || nowMs <= 0 || !b.isRetired() && (!b.isSet() || !b.is(beatKnown)) {
+	if nowMs <= 0 || !b.isRetired() && (!b.isSet() || !b.is(beatKnown)) {
 		return
 	}
 	o := as.s.silenceOrigin(m, b, nowMs)

@@ -2,7 +2,6 @@ package stats
 
 import (
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
@@ -62,7 +61,7 @@ func (s *Schedule) Return(r table.Row, passed uint32, nowMs int64, goesOn bool) 
 	silence := s.LeftSilence(r, passed, nowMs)
 	if goesOn = goesOn && silence != nil; goesOn {
 		s.HandOver(r, nowMs)
-		if o, left, _ := s.unheardOf(r, nowMs); passed > left && s.accounts.Level.Has(levels.Hearings) { // those are lost before they are overdue
+		if o, left, _ := s.unheardOf(r, nowMs); passed > left { // those are lost before they are overdue
 			silence.SinceUnixMs = min(silence.SinceUnixMs+lengthOf(int64(passed-left), o.stepMs), nowMs)
 		}
 	}

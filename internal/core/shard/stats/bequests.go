@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
@@ -21,7 +20,7 @@ type Bequests struct {
 // Of returns what a live session's successor should have, or nil if that is nothing.
 func (bs Bequests) Of(r table.Row) *api.MeterTrouble {
 	var t api.MeterTrouble
-	if bs.accounts.Trouble(r, &t); t.Lost+t.Recovered == 0 || !bs.accounts.Level.Has(levels.InheritedTrouble) {
+	if bs.accounts.Trouble(r, &t); t.Lost+t.Recovered == 0 {
 		return nil
 	}
 	return &api.MeterTrouble{Lost: t.Lost, Recovered: t.Recovered, Counters: t.Counters}
@@ -57,7 +56,7 @@ func (bs Bequests) Passed(r table.Row, t *api.MeterTrouble) {
 
 // Outdate says that a session's trouble may have changed.
 func (bs Bequests) Outdate(r table.Row) {
-	if record.Session(bs.accounts.sessions.Rows.At(r)).Is(record.Superseded) && bs.accounts.Level.Has(levels.InheritedTrouble) {
+	if record.Session(bs.accounts.sessions.Rows.At(r)).Is(record.Superseded) {
 		bs.outdated[r] = true
 	}
 }

@@ -72,7 +72,7 @@ type dailyTotals struct {
 }
 
 func newDailyTotals() dailyTotals {
-	return dailyTotals{Table: table.New(accountBytes, accountKey), leastDays: earlyLeastDays}
+	return dailyTotals{Table: table.New(accountBytes, accountKey), leastDays: leastDays}
 }
 
 func (b *dailyTotals) lookUp(owner uint64, d day) (table.Row, bool) {

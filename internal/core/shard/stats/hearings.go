@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
@@ -50,7 +49,7 @@ func (hs Hearings) noteReplaced(r table.Row, m record.Session, counters uint32, 
 func (hs Hearings) notePending(r table.Row, m record.Session, fcnt uint32, first record.Report) {
 	b, intervalMs := hs.s.of(r), hs.s.sessions.IntervalMs(m)
 	switch beside := hs.has(r, besideCurrent); {
-	case !hs.s.accounts.Level.Has(levels.Hearings), !beside && b.isSet():
+	case !beside && b.isSet():
 		return
 	case !beside:
 		hs.add(arrears{row: r, kind: besideCurrent})
@@ -72,7 +71,7 @@ func (hs Hearings) notePending(r table.Row, m record.Session, fcnt uint32, first
 // note lengthens a session's last hearing, unless a silence lies between that and this reading.
 func (hs Hearings) note(r table.Row, m record.Session, counters uint32, first record.Report) {
 	a := arrears{row: r, kind: toPass, sinceMs: first.UnixMs(), stepMs: hs.s.sessions.IntervalMs(m), counted: counters, station: first.Station()}
-	if a.stepMs == 0 || !hs.s.accounts.Level.Has(levels.Hearings) {
+	if a.stepMs == 0 {
 		return
 	}
 	if was, has := hs.last(r, toPass); has && (was.counted == 0 || slotsIn(a.sinceMs-was.sinceMs, a.stepMs) <= counters) {
@@ -85,7 +84,7 @@ func (hs Hearings) note(r table.Row, m record.Session, counters uint32, first re
 
 // Bequeath must come before a session is replaced. Its successor learns of the meter's last reading.
 func (hs Hearings) Bequeath(r table.Row, nowMs int64) {
-	if last, known := hs.lastReading(r, nowMs); known && nowMs > 0 && hs.s.accounts.Level.Has(levels.Hearings) && !hs.has(r, toPass) {
+	if last, known := hs.lastReading(r, nowMs); known && nowMs > 0 && !hs.has(r, toPass) {
 		last.kind = toPass
 		hs.add(last)
 		hs.s.unpassed[r] = true

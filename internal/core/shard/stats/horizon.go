@@ -1,16 +1,12 @@
 package stats
 
 import (
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
 // Horizon returns the counter below which none of a session's is lost, since its meter used them before the cluster knew it.
 func (as *Accounts) Horizon(r table.Row) uint32 {
-	if !as.Level.Has(levels.ProvedVerdicts) { // none lay in a window, so isLongBefore did it all
-		return 0
-	}
 	return as.Ledgers.of(r).horizon()
 }
 

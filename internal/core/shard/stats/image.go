@@ -5,21 +5,17 @@ import (
 	"fmt"
 	"math"
 
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
 // Tables returns those that an image holds.
 func (as *Accounts) Tables() []*table.Table {
-	tables := []*table.Table{as.types.Table, as.stations.Table, as.rescues.Table, as.losses.Table, as.unheard.Table}
-	if as.fourthLevel {
-		tables = append(tables, as.Ledgers.Table, as.Schedule.belated.types.Table, as.Schedule.belated.stations.Table)
+	return []*table.Table{
+		as.types.Table, as.stations.Table, as.rescues.Table, as.losses.Table, as.unheard.Table,
+		as.Ledgers.Table, as.Schedule.belated.types.Table, as.Schedule.belated.stations.Table,
+		as.Retries.types.Table, as.Retries.stations.Table, as.Retries.watches.rows,
 	}
-	if as.Level.Has(levels.CountedRetries) {
-		tables = append(tables, as.Retries.types.Table, as.Retries.stations.Table, as.Retries.watches.rows)
-	}
-	return tables
 }
 
 func (as *Accounts) fields() []*uint64 {

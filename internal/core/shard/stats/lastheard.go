@@ -1,7 +1,6 @@
 package stats
 
 import (
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
@@ -25,7 +24,7 @@ func (hs Hearings) KeepLastReading(r table.Row, nowMs int64) {
 }
 
 func (hs Hearings) noteLastReading(last arrears) {
-	if was, has := hs.last(last.row, lastHeard, lastHeardElsewhere); hs.s.accounts.Level.Has(levels.Hearings) && (!has || was.sinceMs < last.sinceMs) {
+	if was, has := hs.last(last.row, lastHeard, lastHeardElsewhere); !has || was.sinceMs < last.sinceMs {
 		hs.forgetLastReading(last.row)
 		hs.add(last)
 	}

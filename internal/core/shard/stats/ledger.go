@@ -20,7 +20,7 @@ import (
 //
 // A session that was old when it was added, with all its counters open, has a horizon. The counters
 // below that were used before the cluster knew the meter, so they never count as lost.
-// Only the fourth level has a time in met: see legacy.go. Otherwise it is untimed if there is a horizon.
+// met is untimed if there is a horizon. One that release 0.5 set has the time of its first reading instead.
 type ledger []byte
 
 const (
@@ -101,5 +101,12 @@ func (ls Ledgers) SetHorizon(r table.Row, fcnt uint32) {
 func (ls Ledgers) MoveSession(from, to table.Row) {
 	if !table.IsFree(ls.of(from)) {
 		ls.Move(from, to)
+	}
+}
+
+// meet takes a reading in a session's window. Replicas of release 0.7 store its time, so all must.
+func (ls Ledgers) meet(r table.Row, first record.Report) {
+	if l := ls.of(r); l.horizon() > 0 && l.met() == 0 {
+		le.PutUint32(ls.edit(r)[metAt:], uint32(first.UnixMs()/1000))
 	}
 }

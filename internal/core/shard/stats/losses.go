@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
@@ -29,7 +28,7 @@ func (as *Accounts) Join(r, other table.Row, join func()) {
 	}
 	join()
 	as.Overview.forget(r)
-	if lowest, inWindow := record.Session(as.sessions.Rows.At(r)).LowestDelivered(); as.fourthLevel && found && (!inWindow || first < lowest) {
+	if lowest, inWindow := record.Session(as.sessions.Rows.At(r)).LowestDelivered(); found && (!inWindow || first < lowest) {
 		as.noteHeardEarlier(r, first)
 	}
 }
@@ -48,7 +47,7 @@ func (as *Accounts) BeforeTake(r table.Row, fcnt uint32, first record.Report) (e
 	}
 	lo, hi := m.Window()
 	if lo|hi == 0 && !isBelowWindow(m, fcnt) {
-		as.Ledgers.legacyMeet(r, first)
+		as.Ledgers.meet(r, first)
 	}
 	if as.Schedule.arrears.Used() > 0 {
 		as.Schedule.Arrears().beforeTake(r, m, fcnt, first)
@@ -66,7 +65,7 @@ func (as *Accounts) BeforeTake(r table.Row, fcnt uint32, first record.Report) (e
 	if onBeat {
 		ended = as.Schedule.endPause(r, m, fcnt, first, intervalMs)
 	} else if fcnt != m.Next() {
-		if fcnt < m.Next() && as.Level.Has(levels.Arrears) { // it may have been expected when its first reading came
+		if fcnt < m.Next() { // it may have been expected when its first reading came
 			lowest, _ := as.FirstDelivered(r)
 			as.Schedule.takeEarlyBack(r, m, max(lowest, fcnt)-fcnt, first, intervalMs)
 		}
@@ -75,7 +74,7 @@ func (as *Accounts) BeforeTake(r table.Row, fcnt uint32, first record.Report) (e
 	if !exact {
 		as.Schedule.Hearings().afterInexact(r, m, first)
 	}
-	if lo|hi == 0 && m.Is(record.CounterUnknown) && !m.Is(record.HeardEarlier) && as.Level.Has(levels.ProvedVerdicts) {
+	if lo|hi == 0 && m.Is(record.CounterUnknown) && !m.Is(record.HeardEarlier) {
 		as.Ledgers.SetHorizon(r, max(as.Ledgers.of(r).horizon(), fcnt-min(fcnt, uint32(as.Ledgers.of(r).early())))) // which its put could not give
 	}
 	as.BeforeSlide(r, fcnt+1)
@@ -100,8 +99,6 @@ func (as *Accounts) countGap(r table.Row, m record.Session, fcnt uint32, o origi
 		if m.Next()-fcnt > record.WindowBits {
 			as.noteHeardEarlier(r, fcnt)
 		}
-	case !as.fourthLevel:
-		legacy{as}.countLate(r, m, fcnt, o)
 	case earlier && fcnt < as.Ledgers.of(r).first():
 		as.lose(r, fcnt+1, as.Ledgers.of(r).first(), o)
 		as.Ledgers.edit(r).setFirst(fcnt)
@@ -144,9 +141,7 @@ func (as *Accounts) noteHeardEarlier(r table.Row, lowest uint32) {
 	if lowest > 0 && !as.sessions.IsOpen(r, lowest-1) {
 		lowest = 0
 	}
-	if !as.fourthLevel {
-		legacy{as}.noteFirst(m, lowest)
-	} else if lowest != as.Ledgers.of(r).first() {
+	if lowest != as.Ledgers.of(r).first() {
 		as.Ledgers.edit(r).setFirst(lowest)
 	}
 }
@@ -178,7 +173,7 @@ func (as *Accounts) takeLossBack(m record.Session, fcnt uint32, o origin) {
 	as.lost.back++
 	as.Setbacks.Found(m.ID(), fcnt, fcnt+1)
 	find := (*dailyTotals).find
-	if as.fourthLevel && scheduled { // a gap above a late reading is counted on that one's day
+	if scheduled { // a gap above a late reading is counted on that one's day
 		find = (*dailyTotals).nearest
 	}
 	find(&as.types, lostAt, uint64(o.deviceType), o.day).sub(lostAt, 1)

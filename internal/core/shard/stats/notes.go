@@ -43,8 +43,6 @@ func (n note) airtime() uint64      { return uint64(le.Uint32(n[28:])) }
 func (n note) clock() time.Duration { return time.Duration(le.Uint64(n[32:])) }
 func (n note) session() table.Row   { return table.Row(le.Uint32(n[40:])) }
 
-func (n note) setLast(fcnt uint32) { le.PutUint32(n[12:], fcnt) }
-
 func (n note) setRescue(session table.Row, airtime uint64, clock time.Duration) {
 	le.PutUint32(n[28:], uint32(airtime))
 	le.PutUint64(n[32:], uint64(clock))

@@ -1,7 +1,6 @@
 package stats
 
 import (
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
@@ -12,7 +11,7 @@ func (s *Schedule) endPause(r table.Row, m record.Session, fcnt uint32, first re
 	was, unheard := [beatBytes]byte{}, s.unheard
 	copy(was[:], s.of(r))
 	s.beforeScheduled(r, m, fcnt, first, intervalMs)
-	if s.unheard <= unheard || !s.accounts.Level.Has(levels.Pauses) {
+	if s.unheard <= unheard {
 		return nil
 	}
 	return record.NewPause(beat(was[:]).unixMs(first.UnixMs()), intervalMs)

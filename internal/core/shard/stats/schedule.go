@@ -5,7 +5,6 @@ import (
 	"math"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
@@ -145,11 +144,11 @@ func (b beat) inOrder(guessed record.Report, counters, intervalMs, presentMs int
 
 // beforeScheduled is BeforeTake's counting for a meter with an interval.
 func (s *Schedule) beforeScheduled(r table.Row, m record.Session, fcnt uint32, first record.Report, intervalMs int64) {
-	if first.TimeUncertain() && fcnt >= m.Next() && s.accounts.Level.Has(levels.UncertainTimes) {
+	if first.TimeUncertain() && fcnt >= m.Next() {
 		first = s.edit(r).inOrder(first, int64(fcnt-m.Next())+1, intervalMs, int64(s.Present))
 	}
 	b, nowMs := s.edit(r), first.UnixMs()
-	if s.accounts.fourthLevel && (fcnt < m.Next() || !b.is(beatExact)) {
+	if fcnt < m.Next() || !b.is(beatExact) {
 		if lowest, found := s.accounts.FirstDelivered(r); !found {
 			s.beforeFirst(r, m, fcnt, first, intervalMs)
 			return
@@ -198,7 +197,7 @@ func (s *Schedule) beforeFirst(r table.Row, m record.Session, fcnt uint32, first
 		s.accounts.Ledgers.edit(r).setEarly(uint16(early))
 		owed -= early
 	}
-	if owed > 0 && s.accounts.Level.Has(levels.Hearings) {
+	if owed > 0 {
 		station := cmp.Or(s.stationOf(b.station()), first.Station())
 		s.arrears.add(arrears{row: r, kind: beforeJoin, sinceMs: b.unixMs(nowMs), stepMs: intervalMs, counted: uint32(owed), station: station, deviceType: s.accounts.typeOf(m)})
 		s.accounts.Overview.mayWorsen(r)
@@ -310,7 +309,7 @@ func (s *Schedule) Expect(r table.Row, nowMs int64, known bool) {
 // DescribeSilence fills in the time after which a session's readings are expected, if they are.
 func (s *Schedule) DescribeSilence(r table.Row, nowMs int64, info *api.SessionInfo) {
 	if b := s.of(r); b.isSet() && nowMs > 0 {
-		info.Silence = &api.Silence{SinceUnixMs: b.unixMs(nowMs), LastStation: s.stationOf(b.station()), Heritable: b.is(beatKnown) && s.accounts.fourthLevel}
+		info.Silence = &api.Silence{SinceUnixMs: b.unixMs(nowMs), LastStation: s.stationOf(b.station()), Heritable: b.is(beatKnown)}
 		if first, found := s.accounts.FirstDelivered(r); found {
 			info.Silence.CountersSinceFirst = max(record.Session(s.sessions.Rows.At(r)).Next(), first+1) - first - 1
 		}

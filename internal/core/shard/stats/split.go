@@ -196,10 +196,7 @@ func (as parent) splitLosses(sessions table.Division, halves [2]*Accounts) {
 		if left == 0 {
 			break
 		}
-		m, open := record.Session(as.sessions.Rows.At(r)), left
-		if as.fourthLevel {
-			open = as.openLosses(r)
-		}
+		m, open := record.Session(as.sessions.Rows.At(r)), as.openLosses(r)
 		if noted.mayHave(m.ID(), 0) {
 			for _, at := range slices.Sorted(as.losses.Find(m.ID())) {
 				n := note(as.losses.At(at))
@@ -211,10 +208,6 @@ func (as parent) splitLosses(sessions table.Division, halves [2]*Accounts) {
 		unnoted.of(m)[side] += open
 	}
 	as.lost.counted = as.lost.back
-	if !as.fourthLevel {
-		legacy(as).halveLosses(left, halves)
-		return
-	}
 	for side, lost := range unnoted.divide(left) {
 		as.giveEvenly(lostAt, lost, halves[side])
 		halves[side].lost.counted += lost

@@ -8,10 +8,10 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
-// Reasons leaves room for new ones. Images of the first level count only FirstReasons.
+// Reasons leaves room for new ones. The totals always list the first leastReasons.
 const (
 	Reasons      = 16
-	FirstReasons = int(api.Reason_REASON_COUNTER_RESET) + 1
+	leastReasons = int(api.Reason_REASON_COUNTER_RESET) + 1
 )
 
 // Totals count all that a shard has ever put out. Readings and Verdicts are the ends of its feeds.
@@ -65,10 +65,10 @@ func (t *Totals) CountVerdict(reason api.Reason) {
 	}
 }
 
-// Fields are the totals as an image has them, with so many reasons.
-func (t *Totals) Fields(reasons int) []*uint64 {
+// Fields are the totals as an image has them.
+func (t *Totals) Fields() []*uint64 {
 	fields := []*uint64{&t.clean, &t.recovered, &t.verdicts, &t.airtime, &t.airtimeRecovered, &t.airtimePlain}
-	for i := range reasons {
+	for i := range Reasons {
 		fields = append(fields, &t.unrecoverable[i])
 	}
 	return fields
@@ -77,7 +77,7 @@ func (t *Totals) Fields(reasons int) []*uint64 {
 // Describe fills in its part of a shard's totals.
 func (t *Totals) Describe(all *api.ShardTotals) {
 	reasons := Reasons
-	for reasons > FirstReasons && t.unrecoverable[reasons-1] == 0 {
+	for reasons > leastReasons && t.unrecoverable[reasons-1] == 0 {
 		reasons--
 	}
 	all.ReadingsClean, all.ReadingsRecovered, all.Verdicts, all.Unrecoverable = t.clean, t.recovered, t.verdicts, slices.Clone(t.unrecoverable[:reasons])

@@ -14,9 +14,7 @@ func (as *Accounts) CountWitnessed(r table.Row, fcnt uint32) {
 	if days := as.types.days; len(days) > 0 {
 		o.day = days[len(days)-1]
 	}
-	if as.fourthLevel {
-		as.Schedule.belated.add(o, deliveredAt, 1)
-	}
+	as.Schedule.belated.add(o, deliveredAt, 1)
 	if as.Ledgers.isLongBefore(r, m, fcnt) {
 		return
 	}

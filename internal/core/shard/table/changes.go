@@ -4,8 +4,6 @@ import (
 	"io"
 	"math/bits"
 	"slices"
-
-	"fernmoor.example/reweave/internal/core/shard/codec"
 )
 
 // change says that a row has changed. It is the row times two, plus one if only
@@ -22,9 +20,7 @@ type Shape struct {
 	width int
 	// volatile is the bytes that a reading changes, and entire is all.
 	volatile, entire []Stretch
-	// sparse rows are mostly zeros, so a table file always has them compressed.
-	sparse bool
-	// short rows are stored as they lie in memory instead: see sparseimage.go.
+	// short rows are mostly zeros, and are stored as they lie in memory: see sparseimage.go.
 	short bool
 }
 
@@ -132,11 +128,11 @@ func toLoad(t *Table, r Row) []byte {
 	return t.At(r)
 }
 
-func (im *image) writePart(w io.Writer, p part, packed bool) error {
+func (im *image) writePart(w io.Writer, p part) error {
 	if im.stored.short {
 		return im.writeShort(w, p)
 	}
-	if packed && (p.compressed || im.stored.sparse) {
+	if p.compressed {
 		for p.changes = slices.Grow(p.changes, im.rows-p.firstRow); p.firstRow < im.rows; p.firstRow++ {
 			p.changes = append(p.changes, change(p.firstRow<<1))
 		}
@@ -144,16 +140,10 @@ func (im *image) writePart(w io.Writer, p part, packed bool) error {
 	if err := im.writeRows(w, p.firstRow); err != nil {
 		return err
 	}
-	if packed {
-		return im.writePackedChanges(w, p.changes)
-	}
-	return im.writeCounted(w, len(p.changes), func(dst []byte, done int) ([]byte, int) {
-		c := p.changes[done]
-		return im.appendChanged(le.AppendUint32(dst, uint32(c)), im.at(c.row()), c), done + 1
-	})
+	return im.writePackedChanges(w, p.changes)
 }
 
-func (t *Table) readPart(r io.Reader, packed bool) error {
+func (t *Table) readPart(r io.Reader) error {
 	if t.stored.short {
 		return t.readShort(r)
 	}
@@ -164,26 +154,7 @@ func (t *Table) readPart(r io.Reader, packed bool) error {
 	if err != nil {
 		return err
 	}
-	if packed {
-		return t.readPackedChanges(r, count)
-	}
-	buf, least := make([]byte, t.stored.storedBytes(0)), t.stored.storedBytes(1)
-	for range count {
-		if _, err := io.ReadFull(r, buf[:least]); err != nil {
-			return err
-		}
-		c := change(le.Uint32(buf))
-		if int(c.row()) >= t.rows {
-			return codec.ErrMalformed
-		}
-		if c&1 == 0 {
-			if _, err := io.ReadFull(r, buf[least:]); err != nil {
-				return err
-			}
-		}
-		t.restore(c, buf[4:])
-	}
-	return nil
+	return t.readPackedChanges(r, count)
 }
 
 // loaded says that the table is just as its table file has it.

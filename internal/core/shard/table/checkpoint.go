@@ -61,7 +61,7 @@ func (ts Tables) Write(w io.Writer) error {
 // AddedBytes returns about how much the rows that no checkpoint has yet will add to a table file.
 func (ts Tables) AddedBytes() (total int64) {
 	for _, t := range ts {
-		if !t.stored.sparse { // a copy that is short of room saves more on the others than these take
+		if !t.stored.short { // a copy that is short of room saves more on the others than these take
 			total += max(0, int64(t.rows)-t.filedRows.Load()) * int64(t.stored.width)
 		}
 	}
@@ -69,8 +69,8 @@ func (ts Tables) AddedBytes() (total int64) {
 }
 
 // Save brings a table file up to date, by a part that has one of its own for each table. Each
-// write goes through wrap's writer. Changes are compressed if packed, as from the second level on.
-func (ims Images) Save(to File, wrap func(io.Writer) io.Writer, packed bool) (tablefile.Mark, error) {
+// write goes through wrap's writer.
+func (ims Images) Save(to File, wrap func(io.Writer) io.Writer) (tablefile.Mark, error) {
 	parts := make([]part, len(ims))
 	var whole int64
 	grown := to.Bytes()
@@ -78,7 +78,7 @@ func (ims Images) Save(to File, wrap func(io.Writer) io.Writer, packed bool) (ta
 	for i, im := range ims {
 		var bytes int64
 		parts[i], bytes = im.unsavedPart()
-		if !im.stored.sparse { // or zeros that take no room would let the file outgrow a small disk
+		if !im.stored.short { // or zeros that take no room would let the file outgrow a small disk
 			grown, whole = grown+bytes, whole+int64(im.rows)*int64(im.stored.width)
 		}
 		extends = extends && im.unsaved.width == im.stored.width
@@ -93,7 +93,7 @@ func (ims Images) Save(to File, wrap func(io.Writer) io.Writer, packed bool) (ta
 	}
 	mark, err := store(func(file io.Writer) error {
 		for i, im := range ims {
-			if err := im.writePart(wrap(file), parts[i], packed); err != nil {
+			if err := im.writePart(wrap(file), parts[i]); err != nil {
 				return err
 			}
 		}
@@ -120,9 +120,9 @@ func (ts Tables) Read(r io.Reader) error {
 }
 
 // Load fills them from what Save wrote, up to its mark.
-func (ts Tables) Load(from File, mark tablefile.Mark, packed bool) error {
+func (ts Tables) Load(from File, mark tablefile.Mark) error {
 	if err := from.Read(mark, func(file io.Reader) error {
-		return ts.each(func(t *Table) error { return t.readPart(file, packed) })
+		return ts.each(func(t *Table) error { return t.readPart(file) })
 	}); err != nil {
 		return err
 	}

@@ -26,9 +26,9 @@ func TestACheckpointOnAFillingDiskTakesLittleMoreRoomThanTheLast(t *testing.T) {
 	save := func() int64 {
 		images, loaded := Tables{live}.Capture(), Tables{New(width, nil)}
 		defer images.Release()
-		mark, err := images.Save(file, func(w io.Writer) io.Writer { return w }, true)
+		mark, err := images.Save(file, func(w io.Writer) io.Writer { return w })
 		var want, got bytes.Buffer
-		err = errors.Join(err, loaded.Load(tablefile.New(files, "/tables"), mark, true), images.Write(&want), loaded.Write(&got))
+		err = errors.Join(err, loaded.Load(tablefile.New(files, "/tables"), mark), images.Write(&want), loaded.Write(&got))
 		if err != nil || !bytes.Equal(got.Bytes(), want.Bytes()) {
 			t.Fatalf("the table did not load as it was saved: %v", err)
 		}

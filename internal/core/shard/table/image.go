@@ -1,7 +1,6 @@
 package table
 
 import (
-	"bufio"
 	"errors"
 	"io"
 	"slices"
@@ -156,10 +155,6 @@ func (t *Table) readRows(r io.Reader) error {
 		return t.readShort(r)
 	}
 	left, err := readCount(r, MaxRows-t.rows)
-	for buffered := bufio.NewReader(io.LimitReader(r, int64(left)*int64(t.width))); t.short != nil && left > 0 && err == nil; left-- {
-		_, err = io.ReadFull(buffered, t.short.edit(Row(t.rows)))
-		t.rows++
-	}
 	for left > 0 && err == nil {
 		used := t.rows % chunkRows
 		rows := min(left, chunkRows-used)

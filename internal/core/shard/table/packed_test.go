@@ -126,7 +126,7 @@ func TestAPackedTableIsAPlainOneThroughImagesCheckpointsAndASplit(t *testing.T) 
 			images := Tables{p.Table}.Capture()
 			var changing sync.WaitGroup
 			changing.Go(change)
-			mark, err := images.Save(file, unwrapped, true)
+			mark, err := images.Save(file, unwrapped)
 			changing.Wait()
 			if err != nil || images.Write(&whole) != nil || !bytes.Equal(whole.Bytes(), want.Bytes()) {
 				t.Fatalf("seed %d: later changes moved an image: %v", seed, err)
@@ -134,7 +134,7 @@ func TestAPackedTableIsAPlainOneThroughImagesCheckpointsAndASplit(t *testing.T) 
 			images.Release()
 			loaded := Tables{NewPacked(width, nil).Table}
 			whole.Reset()
-			if loaded.Load(file, mark, true) != nil || loaded.Write(&whole) != nil || !bytes.Equal(whole.Bytes(), want.Bytes()) {
+			if loaded.Load(file, mark) != nil || loaded.Write(&whole) != nil || !bytes.Equal(whole.Bytes(), want.Bytes()) {
 				t.Fatalf("seed %d: a checkpoint did not come back", seed)
 			}
 			wantSameRows(t, "after changes", p, plain)

@@ -25,12 +25,9 @@ type Sparse struct{ *Table }
 // NewSparse returns an empty one.
 func NewSparse(width int, code Code) Sparse {
 	t := New(width, nil)
-	t.stored.sparse, t.short = true, &shortRows{shortView: newShortView(code, width, nil), open: noRow, opened: make([]byte, width)}
+	t.stored.short, t.short = true, &shortRows{shortView: newShortView(code, width, nil), open: noRow, opened: make([]byte, width)}
 	return Sparse{t}
 }
-
-// StoreShort has images hold the short forms from now on. The next checkpoint must begin a new table file.
-func (s Sparse) StoreShort() { s.stored.short = true }
 
 // At returns a row that must not be changed. It is valid until the next call about another row.
 func (s Sparse) At(r Row) []byte {

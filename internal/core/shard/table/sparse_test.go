@@ -42,13 +42,7 @@ func TestASparseTableIsAPlainOneThroughImagesCheckpointsAndASplit(t *testing.T) 
 	const width, rows = 40, 1500
 	for seed := range uint64(8) {
 		random := rand.New(rand.NewPCG(seed, 2))
-		fresh := func() Sparse {
-			s := NewSparse(width, asItIs{})
-			if seed%2 == 0 {
-				s.StoreShort()
-			}
-			return s
-		}
+		fresh := func() Sparse { return NewSparse(width, asItIs{}) }
 		s, plain, large, file := fresh(), New(width, nil), New(8, nil), tablefile.New(vfs.System, t.TempDir())
 		large.Extend(100_000) // so that the table file is added to
 		change := func(count int) {
@@ -66,16 +60,13 @@ func TestASparseTableIsAPlainOneThroughImagesCheckpointsAndASplit(t *testing.T) 
 			var whole, want bytes.Buffer
 			var changing sync.WaitGroup
 			changing.Go(func() { change(1 << random.IntN(12)) })
-			mark, err := images.Save(file, unwrapped, true)
+			mark, err := images.Save(file, unwrapped)
 			err = errors.Join(err, images[1:].Write(&whole), plainImages.Write(&want))
 			changing.Wait()
 			images.Release()
 			plainImages.Release()
-			if !s.stored.short && !bytes.Equal(whole.Bytes(), want.Bytes()) {
-				t.Fatalf("seed %d, round %d: the image is not a plain table's", seed, round)
-			}
 			loaded, read, was := fresh(), fresh(), New(width, nil)
-			err = errors.Join(err, Tables{New(8, nil), loaded.Table}.Load(file, mark, true), Tables{read.Table}.Read(&whole), Tables{was}.Read(&want))
+			err = errors.Join(err, Tables{New(8, nil), loaded.Table}.Load(file, mark), Tables{read.Table}.Read(&whole), Tables{was}.Read(&want))
 			if err != nil || !sameRows(s, plain) || !sameRows(loaded, was) || !sameRows(read, was) {
 				t.Fatalf("seed %d, round %d: the rows differ: %v", seed, round, err)
 			}
@@ -118,14 +109,14 @@ func TestASparseTablesZerosTakeNoRoomInATableFile(t *testing.T) {
 			s.Edit(Row(random.IntN(s.Rows())))[random.IntN(width)] = byte(random.Uint32())
 		}
 		images := tables.Capture()
-		mark, err := images.Save(file, unwrapped, true)
+		mark, err := images.Save(file, unwrapped)
 		images.Release()
 		if err != nil || file.Bytes() > 2*8*rows {
 			t.Fatalf("round %d: the file has %d bytes: %v", round, file.Bytes(), err)
 		}
 		var want, got bytes.Buffer
 		loaded := Tables{New(8, nil), NewSparse(width, asItIs{}).Table}
-		if err := errors.Join(loaded.Load(file, mark, true), tables.Write(&want), loaded.Write(&got)); err != nil || !bytes.Equal(got.Bytes(), want.Bytes()) {
+		if err := errors.Join(loaded.Load(file, mark), tables.Write(&want), loaded.Write(&got)); err != nil || !bytes.Equal(got.Bytes(), want.Bytes()) {
 			t.Fatalf("round %d: the tables did not come back: %v", round, err)
 		}
 	}

@@ -135,10 +135,10 @@ func TestChangesToWideRowsComeBackInManyBatches(t *testing.T) {
 	var stored bytes.Buffer
 	image := saved.capture()
 	part, plain := image.unsavedPart()
-	if err := image.writePart(&stored, part, true); err != nil || int64(stored.Len()) > plain/4 {
+	if err := image.writePart(&stored, part); err != nil || int64(stored.Len()) > plain/4 {
 		t.Fatalf("%d bytes of changes took %d: %v", plain, stored.Len(), err)
 	}
-	if err := loaded.readPart(&stored, true); err != nil || !bytes.Equal(loaded.chunks[0], saved.chunks[0]) {
+	if err := loaded.readPart(&stored); err != nil || !bytes.Equal(loaded.chunks[0], saved.chunks[0]) {
 		t.Errorf("the rows differ: %v", err)
 	}
 }
@@ -146,11 +146,9 @@ func TestChangesToWideRowsComeBackInManyBatches(t *testing.T) {
 func FuzzPart(f *testing.F) {
 	f.Add(append(le.AppendUint32(append(le.AppendUint32(nil, 1), make([]byte, 87)...), 1), make([]byte, 4+87)...))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, packed := range []bool{false, true} {
-			sessions := New(87, First4Bytes)
-			if sessions.readPart(bytes.NewReader(data), packed) == nil && sessions.rows*sessions.stored.width > len(data) {
-				t.Fatal("it has more rows than were stored")
-			}
+		sessions := New(87, First4Bytes)
+		if sessions.readPart(bytes.NewReader(data)) == nil && sessions.rows*sessions.stored.width > len(data) {
+			t.Fatal("it has more rows than were stored")
 		}
 	})
 }

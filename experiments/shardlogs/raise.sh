@@ -1,0 +1,14 @@
+#!/usr/bin/env bash
+# Has release 0.7 raise a directory's logs to level 6, and writes an archive of the results that this tree can go on from.
+# With no arguments it makes internal/core/shard/testdata/raised.zip again.
+#
+#     experiments/shardlogs/raise.sh [DIRECTORY ARCHIVE]
+set -euo pipefail
+root=$(git rev-parse --show-toplevel) shard=internal/core/shard
+old=$(realpath "${1:-$root/$shard/testdata/older}") into=$(realpath "${2:-$root/$shard/testdata/raised.zip}")
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+git -C "$root" archive 8c77367e | tar -x -C "$work"
+cp "$root/$shard/replay_test.go" "$work/$shard"
+cp "$root/experiments/shardlogs/raise_test.go.txt" "$work/$shard/raise_test.go"
+go test -C "$work/$shard" -timeout 60m -run '^TestRaise$' . -old "$old" -into "$into"
