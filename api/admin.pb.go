@@ -126,8 +126,8 @@ type Meter struct {
 	InUse bool `protobuf:"varint,54,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
 	// Leave it out if the meter has been removed or erased, since what the caller knows of it may be older than that.
 	UnlessRemoved bool `protobuf:"varint,55,opt,name=unless_removed,json=unlessRemoved,proto3" json:"unless_removed,omitempty"`
-	// Leave it out if the meter has been erased after the erasure with this stamp, which is from PutMetersResponse.last_erasures, or 0 for none.
-	// A node of release 0.6 ignores this.
+	// Leave it out if the meter has been removed or erased since this stamp, which is from PutMetersResponse.last_erasures, or 0 for none.
+	// Below format level 7, only erasures count.
 	UnlessErasedAfter *uint64 `protobuf:"fixed64,240,opt,name=unless_erased_after,json=unlessErasedAfter,proto3,oneof" json:"unless_erased_after,omitempty"`
 	// Sessions that its network server had before this one, named as in SessionInfo. If one of those has been put late, and so has
 	// replaced this one, this one becomes current again, provided that it is still live. A node of release 0.6 ignores this.
@@ -159,8 +159,11 @@ type Meter struct {
 	// In RemoveMetersRequest.sessions: the latest time at which its device can have been disabled, if its server says. Until a restored
 	// cluster is open, the meter delivers what was heard before then. Without it, the device counts as disabled since the backup.
 	DisabledByUnixMs int64 `protobuf:"varint,230,opt,name=disabled_by_unix_ms,json=disabledByUnixMs,proto3" json:"disabled_by_unix_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With that time: the caller has put every enabled device of its server, and no other has this address and network key. So if the cluster
+	// has never had or removed the meter, it stores this session with its settings, and delivers what was heard before then. It needs format level 7.
+	StoreIfUnknown bool `protobuf:"varint,231,opt,name=store_if_unknown,json=storeIfUnknown,proto3" json:"store_if_unknown,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Meter) Reset() {
@@ -429,6 +432,13 @@ func (x *Meter) GetDisabledByUnixMs() int64 {
 		return x.DisabledByUnixMs
 	}
 	return 0
+}
+
+func (x *Meter) GetStoreIfUnknown() bool {
+	if x != nil {
+		return x.StoreIfUnknown
+	}
+	return false
 }
 
 // KeyChange divides a session's frames between two AppSKeys.
@@ -899,7 +909,7 @@ type PutMetersResponse struct {
 	SupersededDevEuis []uint64 `protobuf:"fixed64,50,rep,packed,name=superseded_dev_euis,json=supersededDevEuis,proto3" json:"superseded_dev_euis,omitempty"`
 	// Meters that were left out under unless_removed or unless_erased_after. They do not fail the call.
 	RemovedDevEuis []uint64 `protobuf:"fixed64,51,rep,packed,name=removed_dev_euis,json=removedDevEuis,proto3" json:"removed_dev_euis,omitempty"`
-	// For those of them that have been erased: a stamp, which each later erasure of that meter changes.
+	// For those of them that have been erased, or removed from format level 7 on: a stamp, which each later removal or erasure of that meter changes.
 	LastErasures map[uint64]uint64 `protobuf:"bytes,84,rep,name=last_erasures,json=lastErasures,proto3" json:"last_erasures,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// Stored sessions that a try whose answer was lost may have added or changed. Only the Go client sets it, in place of known.
 	PerhapsNew uint32 `protobuf:"varint,80,opt,name=perhaps_new,json=perhapsNew,proto3" json:"perhaps_new,omitempty"`
@@ -1171,7 +1181,7 @@ type RemoveMetersRequest struct {
 	// From format level 4 on, the meters' settings stay until they are removed without this. A put with in_use takes them up.
 	KeepSettings bool `protobuf:"varint,3,opt,name=keep_settings,json=keepSettings,proto3" json:"keep_settings,omitempty"`
 	// With keep_settings: the sessions that their network server has now. From format level 6 on, a new one is stored as disabled, unless its
-	// meter is unknown or was removed. If the meter was enabled until now, that session delivers what has been heard so far.
+	// meter was removed, or is unknown and lacks store_if_unknown. If the meter was enabled until now, that session delivers what has been heard so far.
 	// A stored one with another AppSKey is suspended, as under Meter.keys_change_together.
 	Sessions []*Meter `protobuf:"bytes,4,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	// After a restore: when the lost cluster removed or erased these meters. What was heard before then is treated as it was there,
@@ -5197,7 +5207,7 @@ const file_admin_proto_rawDesc = "" +
 	"\vadmin.proto\x12\n" +
 	"reweave.v1\x1a\n" +
 	"feed.proto\x1a\n" +
-	"keys.proto\x1a\freport.proto\x1a\fresend.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\x96\n" +
+	"keys.proto\x1a\freport.proto\x1a\fresend.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\xc1\n" +
 	"\n" +
 	"\x05Meter\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
@@ -5238,7 +5248,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x15app_s_key_fingerprint\x18\xcb\x01 \x01(\fR\x12appSKeyFingerprint\x12$\n" +
 	"\x0ekeep_app_s_key\x18\xd2\x01 \x01(\bR\vkeepAppSKey\x12=\n" +
 	"\x0fapp_s_key_since\x18\xd4\x01 \x01(\v2\x15.reweave.v1.KeyChangeR\fappSKeySince\x12.\n" +
-	"\x13disabled_by_unix_ms\x18\xe6\x01 \x01(\x03R\x10disabledByUnixMsB\a\n" +
+	"\x13disabled_by_unix_ms\x18\xe6\x01 \x01(\x03R\x10disabledByUnixMs\x12)\n" +
+	"\x10store_if_unknown\x18\xe7\x01 \x01(\bR\x0estoreIfUnknownB\a\n" +
 	"\x05_typeB\r\n" +
 	"\v_interval_sB\x16\n" +
 	"\x14_unless_erased_afterB\x0e\n" +

@@ -69,6 +69,18 @@ func (m *Meter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x81
 	}
+	if m.StoreIfUnknown {
+		i--
+		if m.StoreIfUnknown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.DisabledByUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DisabledByUnixMs))
 		i--
@@ -5026,6 +5038,9 @@ func (m *Meter) SizeVT() (n int) {
 	if m.DisabledByUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DisabledByUnixMs))
 	}
+	if m.StoreIfUnknown {
+		n += 3
+	}
 	if m.UnlessErasedAfter != nil {
 		n += 10
 	}
@@ -7563,6 +7578,26 @@ func (m *Meter) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 231:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreIfUnknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StoreIfUnknown = bool(v != 0)
 		case 240:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnlessErasedAfter", wireType)

@@ -86,6 +86,8 @@ const (
 	Put_AS_UNSEEN Put_As = 1
 	// Likewise, and each ends at once as a disabled device's, which is owed no frame until its meter returns.
 	Put_AS_DORMANT Put_As = 2
+	// Likewise, but each is owed the frames that were heard before its disabled_by_unix_ms. It needs the seventh level.
+	Put_AS_DISABLED Put_As = 3
 )
 
 // Enum value maps for Put_As.
@@ -94,11 +96,13 @@ var (
 		0: "AS_USUAL",
 		1: "AS_UNSEEN",
 		2: "AS_DORMANT",
+		3: "AS_DISABLED",
 	}
 	Put_As_value = map[string]int32{
-		"AS_USUAL":   0,
-		"AS_UNSEEN":  1,
-		"AS_DORMANT": 2,
+		"AS_USUAL":    0,
+		"AS_UNSEEN":   1,
+		"AS_DORMANT":  2,
+		"AS_DISABLED": 3,
 	}
 )
 
@@ -3145,7 +3149,11 @@ type Meters struct {
 	// destroy_keys: as in SessionRefs.
 	AtUnixMs int64 `protobuf:"varint,2,opt,name=at_unix_ms,json=atUnixMs,proto3" json:"at_unix_ms,omitempty"`
 	// list: the result is to have last_erasures.
-	WithErasures  bool `protobuf:"varint,3,opt,name=with_erasures,json=withErasures,proto3" json:"with_erasures,omitempty"`
+	WithErasures bool `protobuf:"varint,3,opt,name=with_erasures,json=withErasures,proto3" json:"with_erasures,omitempty"`
+	// list, with that: a later removal's stamp takes the place of an erasure's. Those are kept from the seventh level on.
+	WithRemovals bool `protobuf:"varint,4,opt,name=with_removals,json=withRemovals,proto3" json:"with_removals,omitempty"`
+	// strike: they are removed, and not only disabled, so each gets such a stamp.
+	Removed       bool `protobuf:"varint,5,opt,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3197,6 +3205,20 @@ func (x *Meters) GetAtUnixMs() int64 {
 func (x *Meters) GetWithErasures() bool {
 	if x != nil {
 		return x.WithErasures
+	}
+	return false
+}
+
+func (x *Meters) GetWithRemovals() bool {
+	if x != nil {
+		return x.WithRemovals
+	}
+	return false
+}
+
+func (x *Meters) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
 	}
 	return false
 }
@@ -4193,7 +4215,7 @@ const file_command_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\rR\x04from\"_\n" +
 	"\x06Regain\x122\n" +
 	"\x04refs\x18\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x04refs\x12!\n" +
-	"\fcomplete_for\x18\x02 \x01(\x04R\vcompleteFor\"\xc6\x04\n" +
+	"\fcomplete_for\x18\x02 \x01(\x04R\vcompleteFor\"\xd7\x04\n" +
 	"\x03Put\x12)\n" +
 	"\x06meters\x18\x01 \x03(\v2\x11.reweave.v1.MeterR\x06meters\x12#\n" +
 	"\rkeep_settings\x18\x02 \x03(\bR\fkeepSettings\x12\x1b\n" +
@@ -4212,12 +4234,13 @@ const file_command_proto_rawDesc = "" +
 	"\x02as\x18d \x01(\x0e2\x1a.reweave.control.v1.Put.AsR\x02as\x12\x1e\n" +
 	"\n" +
 	"recovering\x18e \x01(\bR\n" +
-	"recovering\"1\n" +
+	"recovering\"B\n" +
 	"\x02As\x12\f\n" +
 	"\bAS_USUAL\x10\x00\x12\r\n" +
 	"\tAS_UNSEEN\x10\x01\x12\x0e\n" +
 	"\n" +
-	"AS_DORMANT\x10\x02\"I\n" +
+	"AS_DORMANT\x10\x02\x12\x0f\n" +
+	"\vAS_DISABLED\x10\x03\"I\n" +
 	"\tConfigure\x12<\n" +
 	"\achanges\x18\x01 \x03(\v2\".reweave.control.v1.SettingsChangeR\achanges\"\x93\x02\n" +
 	"\x0eSettingsChange\x120\n" +
@@ -4315,12 +4338,14 @@ const file_command_proto_rawDesc = "" +
 	"\x06thawed\x18\x03 \x01(\bR\x06thawed\x12\x19\n" +
 	"\blast_day\x18\x04 \x01(\rR\alastDay\x12\x14\n" +
 	"\x05ended\x18\x05 \x01(\bR\x05ended\x12\x18\n" +
-	"\adormant\x18\x06 \x01(\bR\adormant\"f\n" +
+	"\adormant\x18\x06 \x01(\bR\adormant\"\xa5\x01\n" +
 	"\x06Meters\x12\x19\n" +
 	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\x12\x1c\n" +
 	"\n" +
 	"at_unix_ms\x18\x02 \x01(\x03R\batUnixMs\x12#\n" +
-	"\rwith_erasures\x18\x03 \x01(\bR\fwithErasures\"[\n" +
+	"\rwith_erasures\x18\x03 \x01(\bR\fwithErasures\x12#\n" +
+	"\rwith_removals\x18\x04 \x01(\bR\fwithRemovals\x12\x18\n" +
+	"\aremoved\x18\x05 \x01(\bR\aremoved\"[\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x19\n" +

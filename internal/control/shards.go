@@ -77,6 +77,8 @@ func (c *Command) AsksAboutCold() bool {
 		return true
 	case *Command_Erase:
 		return !op.Erase.GetOnlyCheck()
+	case *Command_List:
+		return op.List.GetWithRemovals()
 	}
 	return false
 }

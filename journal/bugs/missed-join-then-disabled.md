@@ -12,12 +12,12 @@ In both cases the shard takes only an address and network key that it has never 
 
 **Also considered.** `sync` could put the session and then disable it, with no new level. But that would enable a disabled meter for a moment, and so deliver what it had sent meanwhile, or stop another meter that has the same keys.
 
-**What remains.** `new-device-disabled-unseen`: the cluster takes no keys for a meter that it does not have. That call looks just like one for a meter that was removed over three days ago because its keys leaked,
+**What remained** was `new-device-disabled-unseen`: the cluster took no keys for a meter that it does not have. That call looks just like one for a meter that was removed over three days ago because its keys leaked,
 or for a leftover device whose keys another EUI now has. To store those would deliver forged frames, or another meter's. ChirpStack's `updated_at` would date only the last edit of any kind.
 A later attempt got no further than a design. A device that was created within three days cannot be a forgotten removal, so `created_at` would rule out the first case. But a device that was created with a mistyped EUI, disabled and created again looks the same, and a round may meet it first. Its twin's readings would then come under the wrong EUI.
 It would also miss the usual device, which is created long before it is installed. The next to try is to remember removals for good, as erasures are, and to store such a session only once a whole round has shown no twin.
 
-A third attempt, by a model, is [a patch](missed-join-then-disabled.patch) that stores the session of a meter that no home lists, with four tests. It delivers the new device's three readings, and passes the two tests of `unseen_test.go` that guard removed keys. It was not landed, since two cases that pass today then fail:
+A third attempt, by a model, was a patch that stores the session of a meter that no home lists, with four tests. It delivers the new device's three readings, and passes the two tests of `unseen_test.go` that guard removed keys. It was not landed, since two cases that pass today then fail:
 
 | case | with the patch |
 |---|---|
@@ -27,6 +27,19 @@ A third attempt, by a model, is [a patch](missed-join-then-disabled.patch) that 
 | A meter was removed ten days ago. | Right, but its home still listed it in the test, so a forgotten removal was not reached. By reading, `wasSeen` refuses an archived session too. |
 
 So a fix needs evidence that the device was enabled when it sent, and a field that tells such a call from an earlier `sync`'s. `sync` could keep on disk the devices that it last saw enabled with no session. That was not built.
+
+**The fix, at level 7,** has one piece of evidence for each of those cases.
+
+| the danger | what rules it out |
+|---|---|
+| The meter was removed, and its keys may have leaked. | Its home [stamps each removal for good](old-answer-undoes-a-removal.md). |
+| It is a leftover, and another device has its keys. | `sync` asks again only once a whole round is stored, and then sets `store_if_unknown`. The shard refuses keys that it has known, and `sync` vouches for neither of two disabled twins. |
+| It sent the frames while it was disabled. | The session starts and ends in one entry, lapsed as of ChirpStack's `updated_at`. Later frames wait until it is enabled. |
+
+A review proposed only the first two, which fail the third case in the table above. `updated_at` is only the last edit, but that bounds the disabling from above, and a known device likewise delivers until the round that finds it disabled.
+A device whose EUI was mistyped, and whose successor is not yet at the server, gets the frames that the server took as its own. Any round before its disabling would have done the same.
+The second question costs two requests a round for each disabled device that was edited within a week. A round that had to leave out an application vouches for none.
+Its tests are in `registry/unknown_test.go`, and `metersync.TestANewDeviceThatIsDisabledBeforeAnyRoundDeliversWhatItSent` runs real nodes.
 
 **Cost.** A disabling with sessions takes two more commands for each shard, which list and describe. Each session that a device gets while disabled keeps a row until the device returns. `Put.as` and `Former.dormant` are new fields.
 

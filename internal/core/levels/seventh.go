@@ -2,5 +2,8 @@ package levels
 
 // The seventh level's rules. Give each a sentence in lackedBelow if operators miss it until the upgrade is final.
 const (
-	_ Rule = Seventh
+	// StampedRemovals has a meter's home remember its last removal for good, even if it never had the meter. So it can tell a new device from a removed one.
+	StampedRemovals Rule = Seventh
+	// RoomForLookalikes keeps a frame whose range has had its share, if it has a form that the fleet sends.
+	RoomForLookalikes Rule = Seventh
 )

@@ -172,6 +172,8 @@ func (s *site) split() {
 	for side, half := range s.states[0].TakeHalves() {
 		feeds := &s.feeds[2+side]
 		*feeds = siteFeeds{kept: slices.Clone(s.feeds[0].kept)}
+		s.must(s.archives[2+side].Inherit(nil, s.archives[0]))
+		s.must(s.colds[2+side].Inherit(nil, s.colds[0]))
 		s.lead(2+side, half.State(&feeds.readings, &feeds.verdicts))
 	}
 }

@@ -22,7 +22,7 @@ import (
 // knownMeters has the sessions of some meters, oldest first.
 type knownMeters map[uint64][]*api.SessionInfo
 
-// erasures has the stamps of some meters' last erasures. They are the only trace of one that had no session.
+// erasures has the stamps of some meters' last removals or erasures. They are the only trace of one that had no session.
 type erasures map[uint64]uint64
 
 // lookUp returns those of the meters whose put depends on them, with the pending ones first. It changes nothing in the cluster.
@@ -34,16 +34,9 @@ func (g Registry) lookUp(ctx context.Context, meters []*api.Meter) (knownMeters,
 		}
 	}
 	slices.Sort(euis)
-	withErasures := slices.ContainsFunc(meters, heedsErasures)
-	homes, err := control.Scatter(ctx, g.Shards, slices.Compact(euis), g.homeOf, func(euis []uint64) *control.Command {
-		return &control.Command{Op: &control.Command_List{List: &control.Meters{DevEuis: euis, WithErasures: withErasures}}}
-	})
+	listed, err := g.listings(ctx, slices.Compact(euis))
 	if err != nil {
 		return nil, nil, err
-	}
-	listed, erased := allRefs(homes), erasures{}
-	for _, home := range homes {
-		maps.Copy(erased, home.GetLastErasures())
 	}
 	// A shard takes a pending session for a current one, and the last of those is a meter's model.
 	pending := slices.DeleteFunc(slices.Clone(listed), func(ref *control.SessionRef) bool { return !ref.Pending })
@@ -51,7 +44,29 @@ func (g Registry) lookUp(ctx context.Context, meters []*api.Meter) (knownMeters,
 	if err != nil {
 		return nil, nil, err
 	}
+	var absent []uint64
+	for _, m := range meters {
+		if heedsErasures(m) && !slices.ContainsFunc(known[m.DevEui], isLive) {
+			absent = append(absent, m.DevEui)
+		}
+	}
+	erased, err := g.stampsOf(ctx, absent)
+	if err != nil {
+		return nil, nil, err
+	}
 	return known, erased, g.putCurrentLast(ctx, known)
+}
+
+// stampsOf may read the homes' disks, so it is only for meters that have no live session.
+func (g Registry) stampsOf(ctx context.Context, euis []uint64) (erasures, error) {
+	homes, err := control.Scatter(ctx, g.Shards, slices.Compact(slices.Sorted(slices.Values(euis))), g.homeOf, func(euis []uint64) *control.Command {
+		return &control.Command{Op: &control.Command_List{List: &control.Meters{DevEuis: euis, WithErasures: true, WithRemovals: true}}}
+	})
+	stamps := erasures{}
+	for _, home := range homes {
+		maps.Copy(stamps, home.GetLastErasures())
+	}
+	return stamps, err
 }
 
 func heedsErasures(m *api.Meter) bool { return m.UnlessRemoved || m.UnlessErasedAfter != nil }

@@ -69,6 +69,9 @@ func (o *Order) Admit(now uint64, encoded []byte) *control.Result {
 	// A leader's search for removed meters writes none, and its ticket has no other node's reading.
 	if command.GetTicket().GetClocks()[o.node] > 0 {
 		meters = append(meters, euisOf(command.GetDescribe().GetRefs())...)
+		if list := command.GetList(); list.GetWithRemovals() { // nor may a removal come between this and the put that it allows
+			meters = append(meters, list.DevEuis...)
+		}
 	}
 	if len(meters) == 0 {
 		return o.names.admit(now, reading, &command)

@@ -90,15 +90,12 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 		return nil, err
 	}
 	refs := make([]*control.SessionRef, len(meters))
-	var lengths []uint32
 	for i, m := range meters {
-		refs[i], lengths = record.RefOf(m), m.AppendNewLengths(lengths)
+		refs[i] = record.RefOf(m)
 		refs[i].Pending = m.Pending
 	}
-	if g.AddLengths != nil && len(lengths) > 0 {
-		if err := g.AddLengths(ctx, lengths); err != nil {
-			return nil, err
-		}
+	if err := g.addLengthsOf(ctx, meters); err != nil {
+		return nil, err
 	}
 	var stored storing
 	var former formers

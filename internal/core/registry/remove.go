@@ -15,7 +15,7 @@ func (g Registry) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) 
 	if err := checkCount(len(r.DevEuis)); err != nil {
 		return nil, err
 	}
-	bare := bareSessions(r.Sessions)
+	bare, whole := bareSessions(r.Sessions), vouchedSessions(r.Sessions)
 	if err := standIn(r.Sessions); err != nil {
 		return nil, err
 	}
@@ -29,8 +29,11 @@ func (g Registry) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) 
 		for _, m := range r.Sessions {
 			disabledBy[m.DevEui] = m.DisabledByUnixMs
 		}
-		bare = slices.DeleteFunc(bare, func(m *api.Meter) bool { return !isOneOf(euis, record.RefOf(m)) })
-		if err := g.storeUnseen(ctx, bare); err != nil {
+		isOther := func(m *api.Meter) bool { return !isOneOf(euis, record.RefOf(m)) }
+		if err := g.storeUnseen(ctx, slices.DeleteFunc(bare, isOther)); err != nil {
+			return nil, err
+		}
+		if err := g.storeUnknown(ctx, slices.DeleteFunc(whole, isOther)); err != nil {
 			return nil, err
 		}
 	}
@@ -38,7 +41,7 @@ func (g Registry) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) 
 		return nil, err
 	}
 	homes, err := control.Scatter(ctx, g.Shards, euis, g.homeOf, func(euis []uint64) *control.Command {
-		return &control.Command{Op: &control.Command_Strike{Strike: &control.Meters{DevEuis: euis}}}
+		return &control.Command{Op: &control.Command_Strike{Strike: &control.Meters{DevEuis: euis, Removed: !r.KeepSettings}}}
 	})
 	response := &api.RemoveMetersResponse{}
 	for _, home := range homes {

@@ -6,9 +6,11 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
@@ -17,7 +19,9 @@ import (
 //
 //   - One that is still enabled here has missed a join. The session is put as it would have been then, and is disabled with the rest.
 //   - One that is disabled already is owed no frame until it returns. The session is dormant from the start.
-//   - One that was removed, or that the cluster never had, gets none. Its keys may have leaked, or be another device's by now.
+//   - One that was removed gets none, since its keys may have leaked.
+//   - One that the cluster never had may be a leftover, whose keys are another device's by now. Once the caller has
+//     ruled that out, the session is disabled from the start, but as of its server's time.
 
 // storeUnseen must come before the sessions' meters are struck. No refusal of a session may keep its device from being disabled.
 func (g Registry) storeUnseen(ctx context.Context, atServer []*api.Meter) error {
@@ -62,6 +66,46 @@ func (g Registry) storeUnseen(ctx context.Context, atServer []*api.Meter) error 
 	return unlessRefused(err)
 }
 
+// storeUnknown is storeUnseen for the meters that the cluster has never had.
+func (g Registry) storeUnknown(ctx context.Context, vouched []*api.Meter) error {
+	if len(vouched) == 0 {
+		return nil
+	}
+	if reached, err := g.has(ctx, levels.StampedRemovals); err != nil || !reached {
+		return err
+	}
+	if err := standIn(vouched); err != nil {
+		return err
+	}
+	known, removed, err := g.lookUp(ctx, vouched)
+	if err != nil {
+		return err
+	}
+	vouched = slices.DeleteFunc(vouched, func(m *api.Meter) bool {
+		return len(known[m.DevEui]) > 0 || removed[m.DevEui] != 0 || checkMeter(m) != nil
+	})
+	if vouched, _, err = known.fillOmitted(vouched); err != nil || len(vouched) == 0 {
+		return err
+	}
+	if err = g.addLengthsOf(ctx, vouched); err == nil {
+		err = g.putting(control.Put_AS_DISABLED).putDormant(ctx, vouched, known)
+	}
+	return unlessRefused(err)
+}
+
+// vouchedSessions returns copies of those of a server's sessions that may be stored though their meters are unknown, one for each.
+func vouchedSessions(atServer []*api.Meter) (vouched []*api.Meter) {
+	taken := map[uint64]bool{}
+	for _, m := range atServer {
+		if m.StoreIfUnknown && m.DisabledByUnixMs > 0 && !m.Pending && !taken[m.DevEui] {
+			m = proto.CloneOf(m)
+			m.InUse, m.UnlessRemoved, m.ExternalId, taken[m.DevEui] = true, true, nil, true
+			vouched = append(vouched, m)
+		}
+	}
+	return vouched
+}
+
 // putting returns a Registry that puts every session in one way.
 func (g Registry) putting(as control.Put_As) Registry {
 	execute := g.Shards.Execute
@@ -75,7 +119,7 @@ func (g Registry) putting(as control.Put_As) Registry {
 }
 
 func unlessRefused(err error) error {
-	if code := status.Code(err); code == codes.AlreadyExists || code == codes.ResourceExhausted {
+	if code := status.Code(err); code == codes.AlreadyExists || code == codes.ResourceExhausted || code == codes.FailedPrecondition {
 		return nil
 	}
 	return err

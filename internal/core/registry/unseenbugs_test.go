@@ -15,15 +15,6 @@ func (d *depot) shortOf(readings int) error {
 	return fmt.Errorf("of %d readings, %d are right and %d are garbage", readings, len(d.right), len(d.garbled))
 }
 
-func TestANewDeviceThatIsDisabledBeforeItIsSeenDeliversWhatItSent(t *testing.T) {
-	knownbug.Expect(t, "new-device-disabled-unseen", func() error {
-		d := newDepot(t, 0)
-		sent := d.send(lean(1, 1, 1))
-		d.disabled(lean(1, 1, 1))
-		return d.shortOf(len(sent))
-	})
-}
-
 func TestAChangeOfKeysThatNoRoundSeesWholeGivesNoGarbage(t *testing.T) {
 	for name, story := range map[string]func(*depot){
 		"it is first met halfway": func(d *depot) {

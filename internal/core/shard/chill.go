@@ -112,21 +112,11 @@ func (c chill) saveKeys(r table.Row, otherwise *control.ColdKeys) {
 	c.kept.TryAgain(kept.Due(keys.Meter.DevAddr)) // some of its frames may still wait
 }
 
-// saveDisabled is saveKeys for a session whose meter is disabled. One that is dormant already, as a twin
-// may be, was disabled at a time that is not known, and none of its frames was due a reading then.
-func (c chill) saveDisabled(r table.Row, wasDormant bool) {
-	at := &control.ColdKeys_UnixMs{UnixMs: c.nowMs}
-	if wasDormant {
-		at.UnixMs = 0
-	}
-	c.saveKeys(r, &control.ColdKeys{Lapsed: at})
-}
-
-// endUnused disables a session that has just started, as of the beginning of time.
-func (c chill) endUnused(ref *control.SessionRef) {
+// endUnused disables a session that has just started, as of some time, or of the beginning of time if that is 0.
+func (c chill) endUnused(ref *control.SessionRef, sinceMs int64) {
 	r, _ := c.sessions.LookUp(ref)
 	c.dormant.Add(c.sessions, r)
-	(&ending{lifecycle: c.lifecycle}).disable(r)
+	(&ending{lifecycle: c.lifecycle}).disableSince(r, sinceMs)
 }
 
 func pairOf(m *api.Meter) cold.Pair {
@@ -318,6 +308,17 @@ func (c chill) destroyKeys(removed *control.Meters) {
 		}
 	}
 	c.end(&unlisted)
+}
+
+func (c chill) addRemovalStamps(result *control.Result, euis []uint64) {
+	for _, eui := range euis {
+		if stamp := c.cold.RemovalStamp(eui); stamp > result.LastErasures[eui] {
+			if result.LastErasures == nil {
+				result.LastErasures = map[uint64]uint64{}
+			}
+			result.LastErasures[eui] = stamp
+		}
+	}
 }
 
 func (c chill) thawAll(eui uint64, addr frame.DevAddr) {

@@ -6,12 +6,15 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/consumers"
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/stats"
 )
+
+var errNotFinal = control.Failure(codes.Unavailable, "this shard has yet to hear that the upgrade is final")
 
 // execute runs a command whose offsets are positions.
 func (l *lifecycle) execute(command *control.Command) *control.Result {
@@ -26,11 +29,19 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 	case *control.Command_Enrol:
 		return l.directory.Enrol(op.Enrol.GetRefs())
 	case *control.Command_Strike:
+		if op.Strike.GetRemoved() && l.level.Has(levels.StampedRemovals) {
+			for _, eui := range op.Strike.DevEuis {
+				l.cold.StampRemoval(eui, l.clock)
+			}
+		}
 		return l.directory.List(op.Strike.GetDevEuis(), true)
 	case *control.Command_List:
 		result := l.directory.List(op.List.GetDevEuis(), false)
 		if op.List.GetWithErasures() {
 			result.LastErasures = l.erased.Heard(erased.Whenever).Stamps(op.List.GetDevEuis())
+		}
+		if op.List.GetWithRemovals() {
+			chill{l}.addRemovalStamps(result, op.List.GetDevEuis())
 		}
 		return result
 	case *control.Command_Unlist:
@@ -44,6 +55,9 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 	case *control.Command_Census:
 		return l.census(op.Census)
 	case *control.Command_Put:
+		if op.Put.GetAs() == control.Put_AS_DISABLED && !l.level.Has(levels.StampedRemovals) {
+			return errNotFinal
+		}
 		return askingForEpoch(l.parts, op.Put.GetMeters(), l.put(op.Put, sessions.FromArchive(command.Exhumed)))
 	case *control.Command_Supersede:
 		return l.supersede(op.Supersede.GetRefs())

@@ -95,13 +95,21 @@ type ending struct {
 
 // disable leaves a twin live while its conflict lasts. Its end would give the other its frames, which only an operator may decide.
 func (e *ending) disable(r table.Row) {
+	if e.dormant.Has(r) { // as a twin may be. It was disabled at a time that is not known, and none of its frames was due a reading then
+		e.disableSince(r, 0)
+	} else {
+		e.disableSince(r, e.nowMs)
+	}
+}
+
+func (e *ending) disableSince(r table.Row, unixMs int64) {
 	if lapse, has := e.sessions.Lapses()[r]; has && !e.sessions.At(r).Is(record.KeyConflict) { // it accepts nothing new as it is
 		lapse.Cause = max(lapse.Cause, sessions.Thawed)
 		sessions.ChillOf(e.sessions).SetLapse(r, lapse)
 		return
 	}
 	if m := e.sessions.At(r); m.Live() && !m.Is(record.KeyConflict) {
-		chill{e.lifecycle}.saveDisabled(r, e.dormant.Has(r))
+		chill{e.lifecycle}.saveKeys(r, &control.ColdKeys{Lapsed: &control.ColdKeys_UnixMs{UnixMs: unixMs}})
 	}
 	e.accounts.Schedule.Hearings().KeepLastReading(r, e.nowMs)
 	keepRow := sessions.Grace

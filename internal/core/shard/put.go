@@ -84,7 +84,9 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 				return sessions.ErrTooManyKinds
 			}
 			if p.as == control.Put_AS_DORMANT {
-				chill{l}.endUnused(record.RefOf(m))
+				chill{l}.endUnused(record.RefOf(m), 0)
+			} else if p.as == control.Put_AS_DISABLED {
+				chill{l}.endUnused(record.RefOf(m), min(m.DisabledByUnixMs, l.nowMs))
 			}
 		}
 	}

@@ -74,7 +74,7 @@ func (p *putMeter) admission(l *lifecycle, oneIn int) admission {
 	switch twin := len(p.liveOthers) > 0 && !p.InUse; {
 	case p.as != control.Put_AS_USUAL && p.wasSeen(l):
 		return outdated
-	case twin && p.live, p.as == control.Put_AS_DORMANT && p.live:
+	case twin && p.live, (p.as == control.Put_AS_DORMANT || p.as == control.Put_AS_DISABLED) && p.live:
 		return leftAsItIs
 	case twin, l.isCrowdedOut(&p.past, oneIn):
 		return refused

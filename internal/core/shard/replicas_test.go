@@ -121,7 +121,7 @@ func (w *medley) command() {
 			&control.Command{Op: &control.Command_Confirm{Confirm: &control.Position{Name: "a", Offset: w.random.Uint64N(100)}}},
 		).Op
 	case 6:
-		command.Op = &control.Command_Strike{Strike: &control.Meters{DevEuis: []uint64{m.DevEui}}}
+		command.Op = &control.Command_Strike{Strike: &control.Meters{DevEuis: []uint64{m.DevEui}, Removed: m.DevEui%2 == 0}}
 	default:
 		command.Op = &control.Command_Put{Put: &control.Put{
 			Meters: []*api.Meter{w.meter(true).Meter}, Replaces: []bool{w.chance(2)}, KeepType: []bool{w.chance(2)},

@@ -100,7 +100,7 @@ func (s *Syncer) askAbout(ctx context.Context, l *lookup, device Device) answer 
 		a.outcome = disabled
 		a.unused, _ = found.Sessions(s.Defaults) // what is wrong with it is told when it is enabled
 		for _, m := range a.unused {
-			m.DisabledByUnixMs = found.EditedUnixMs
+			m.DisabledByUnixMs, m.StoreIfUnknown = found.EditedUnixMs, l.disabled.vouches(m)
 		}
 	case found.Current == (meterlist.Session{}) && found.Pending == (meterlist.Session{}):
 		a.outcome = noSession

@@ -168,7 +168,8 @@ func (c *chirpStack) answer(method string, request []byte) (string, error) {
 	case m.broken:
 		return "", status.Error(codes.Internal, "failed to decode")
 	case method == "/api.DeviceService/Get":
-		return message(1, message(1, texts[1], 4, chirpStackApplication, 5, m.profileID(), 6, flags[m.restarts], 7, flags[m.disabled])+m.tags(9)), nil
+		return message(1, message(1, texts[1], 4, chirpStackApplication, 5, m.profileID(), 6, flags[m.restarts], 7, flags[m.disabled])+m.tags(9),
+			3, message(1, int(m.editedMs/1000), 2, int(m.editedMs%1000*1e6))), nil
 	case method != "/api.DeviceService/GetActivation":
 		return "", status.Error(codes.Unimplemented, "")
 	}

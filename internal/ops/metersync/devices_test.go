@@ -128,6 +128,33 @@ func TestADisabledDeviceDeliversNothing(t *testing.T) {
 	s.sendThree(m, 5006)()
 }
 
+func TestANewDeviceThatIsDisabledBeforeAnyRoundDeliversWhatItSent(t *testing.T) {
+	const fresh, leftover, heir, oneTwin, otherTwin = 0, 1, 2, 3, 4
+	s := newSite(t, newChirpStack, 5)
+	s.collectReadings()
+	send := func(number int, from uint32) (delivered func()) {
+		m, _ := s.get(number)
+		return s.sendThree(m, from)
+	}
+	freshOnes, heirs, twins := send(fresh, 4997), send(heir, 4997), send(otherTwin, 4997)
+	time.Sleep(time.Second) // a report's time is known only to its way to the node
+	for number, keysAhead := range map[int]int{fresh: 0, leftover: 1, oneTwin: 1, otherTwin: 0} {
+		s.change(number, func(m *meter) { m.disabled, m.editedMs, m.keysAhead = true, time.Now().UnixMilli(), keysAhead })
+	}
+	time.Sleep(time.Second)
+	whileDisabled := send(fresh, 5000)
+	s.once(true, "stored=1 .*disabled=4")
+	freshOnes()
+	heirs()
+	s.awaitKept(6)
+
+	s.change(fresh, func(m *meter) { m.disabled = false })
+	s.change(otherTwin, func(m *meter) { m.disabled = false })
+	s.once(true, "stored=3 .*disabled=2")
+	whileDisabled()
+	twins()
+}
+
 func TestAnAppSKeyThatChangesWhileADeviceIsDisabledIsNoticed(t *testing.T) {
 	s := newSite(t, newChirpStack, 2)
 	s.collectReadings()

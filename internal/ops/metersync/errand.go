@@ -24,6 +24,8 @@ type errand struct {
 	// settled, if set, is told what has become of each device.
 	settled func(answer)
 	found   tally
+	// disabled is set if a round has ended, and these are asked about again.
+	disabled *disabledDevices
 
 	quick, slow *semaphore.Weighted // lookups
 	unsettled   *semaphore.Weighted // devices, from their first lookup until their last answer is stored
@@ -55,7 +57,7 @@ func (e *errand) settle(a answer) {
 // finish returns once every device is settled. None may be admitted afterwards.
 func (e *errand) finish(ctx context.Context) error { return e.unsettled.Acquire(ctx, mostUnstored) }
 
-// refusal has the stamps of the erasures that came before a second question, by meter. Its answer may undo those, and no later one.
+// refusal has the stamps of the removals that came before a second question, by meter. Its answer may undo those, and no later one.
 type refusal struct{ lastErasures map[uint64]uint64 }
 
 // lookup is a place among an errand's questions to the server.

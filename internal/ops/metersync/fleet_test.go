@@ -24,6 +24,8 @@ type meter struct {
 	personalized     bool // by ABP
 	// How often an operator has changed each part of its session.
 	addrChanges, nwkChanges, appChanges int
+	keysAhead                           int // it has the keys of the meter so much further on
+	editedMs                            int64
 	disabled, restarts                  bool
 	absentFrom                          string // the registry that another cluster has it in
 }
@@ -31,6 +33,7 @@ type meter struct {
 func (m meter) eui() uint64 { return 0x70B3D57E00000000 + uint64(m.number) }
 
 func (m meter) session(join int) frame.Session {
+	m.number += m.keysAhead
 	keys := sha256.Sum256(fmt.Append(nil, m.number, join))
 	keys[0], keys[16] = keys[0]+byte(m.nwkChanges), keys[16]+byte(m.appChanges)
 	return frame.Session{Addr: frame.DevAddr(0x26000000 + m.number + (join+m.addrChanges)<<21), NwkSKey: frame.Key(keys[:]), AppSKey: frame.Key(keys[16:])}

@@ -29,7 +29,8 @@ func (s *Syncer) goRound(ctx context.Context) error {
 // round asks about every device. It begins where the last one was interrupted, and
 // goes all the way round to there, since any device may have joined in between.
 func (s *Syncer) round(ctx context.Context) (*tally, error) {
-	from, began, e := s.Bookmark.at, time.Now(), newErrand(byRound, nil)
+	disabled := &disabledDevices{owners: map[networkKey]uint64{}}
+	from, began, e := s.Bookmark.at, time.Now(), newErrand(byRound, disabled.note)
 	first := slices.Index(s.Applications, from.Application)
 	if first < 0 {
 		first, from = 0, position{s.Applications[0], 0}
@@ -51,6 +52,9 @@ func (s *Syncer) round(ctx context.Context) (*tally, error) {
 	}
 	if err == nil {
 		err = e.finish(ctx)
+	}
+	if err == nil && e.found.applicationsLeftOut == 0 {
+		err = s.storeDisabled(ctx, disabled)
 	}
 	if err != nil {
 		return nil, err

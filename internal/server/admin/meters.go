@@ -38,7 +38,7 @@ func (s Service) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) (
 	}
 	dateDisabling(r, s.Layout.Get())
 	return underTicket(s, r.Ticket, func(g registry.Registry) (*api.RemoveMetersResponse, error) {
-		g.Reached = s.reached
+		g.AddLengths, g.Reached = s.addLengths, s.reached
 		return g.RemoveMeters(ctx, r)
 	})
 }

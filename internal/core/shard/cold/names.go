@@ -22,6 +22,7 @@ import (
 //	id        see idName   EUI                       the external id
 //	bearer    an IDHash    EUI                       1 (1)
 //	borne     meter's (4)  meter's (4), IDHash (4)   1 (1)
+//	removal   meter's (4)  meter's (8)               when, on the shard's clock (8)
 type name archive.Name
 
 type kind byte
@@ -35,6 +36,7 @@ const (
 	idKind
 	bearerKind
 	borneKind
+	removalKind
 )
 
 func nameOf(key uint32, k kind, id uint64) (n name) {

@@ -14,8 +14,8 @@ import (
 // Sought is what a Search looks for.
 type Sought struct {
 	Addrs []frame.DevAddr
-	// SessionsOf are the meters whose pointers are followed, and ErasuresOf those whose erasures are wanted.
-	SessionsOf, ErasuresOf []uint64
+	// SessionsOf are the meters whose pointers are followed, and the others those whose erasures and removals are wanted.
+	SessionsOf, ErasuresOf, RemovalsOf []uint64
 	// IDs are only for Recalls.
 	IDs *control.ReadIDs
 }
@@ -28,7 +28,7 @@ type Search struct {
 	own      codec.Range
 	addrs    []uint32
 	followed []meter
-	erasures []meter
+	ended    []meter // whose erasures or removals are wanted
 	ids      *control.ReadIDs
 	stored   []archive.Record // those of records that came from the archive, as it has them
 }
@@ -54,7 +54,12 @@ func (v *View) Search(own codec.Range, sought Sought) *Search {
 	}
 	if v.anyErasure {
 		for _, eui := range sought.ErasuresOf {
-			q.erasures = append(q.erasures, meterOf(eui))
+			q.ended = append(q.ended, meterOf(eui))
+		}
+	}
+	if v.anyRemoval {
+		for _, eui := range sought.RemovalsOf {
+			q.ended = append(q.ended, meterOf(eui))
 		}
 	}
 	return q
@@ -68,7 +73,7 @@ func (q *Search) Narrow(wanted func(frame.DevAddr) bool) {
 // Run reads the archive, on any goroutine.
 func (q *Search) Run() error {
 	var meters []uint32
-	for _, m := range slices.Concat(q.followed, q.erasures) {
+	for _, m := range slices.Concat(q.followed, q.ended) {
 		meters = append(meters, m.key)
 	}
 	if err := errors.Join(q.read(meters, isOfSessions), q.readIDs()); err != nil {
@@ -82,7 +87,7 @@ func (q *Search) Run() error {
 	return q.read(q.addrs, isOfSessions)
 }
 
-func isOfSessions(n name) bool { return n.kind() < idKind }
+func isOfSessions(n name) bool { return n.kind() < idKind || n.kind() == removalKind }
 
 func (q *Search) readIDs() error {
 	keys, asked := slices.Clone(q.ids.GetHashes()), map[name]bool{}

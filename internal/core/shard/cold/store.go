@@ -59,7 +59,7 @@ type View struct {
 	anyErasure  bool
 	lastErasure time.Duration
 
-	anyID bool
+	anyID, anyRemoval bool
 
 	// keysCameAt has the last AddKeys in each range, since the store was made or read. It is not stored, so no entry's effect may depend on it.
 	keysCameAt [1 << frame.PrefixBits]time.Duration
@@ -164,7 +164,7 @@ func (s *Store) Split(whole codec.Range, clock time.Duration, lower, upper *Stor
 	for side, half := range [...]*Store{codec.Lower: lower, codec.Upper: upper} {
 		half.secrets, half.prefixes, half.anyErasure, half.lastErasure = s.secrets, s.prefixes, s.anyErasure, s.lastErasure
 		half.dueAt, half.purgeBefore, half.purging, half.anyID = s.dueAt, s.purgeBefore, s.purging || s.Batches() > 0, s.anyID
-		if half.purging {
+		if half.anyRemoval = s.anyRemoval; half.purging {
 			half.spillBy(clock + SpillAfter)
 		}
 		for _, r := range all {
@@ -182,7 +182,7 @@ func (s *Store) Split(whole codec.Range, clock time.Duration, lower, upper *Stor
 //
 // The secrets are a counted list, each | key (32) | end of its batches (8) |.
 func (s *Store) AppendHead(head []byte) []byte {
-	if s.prefixes == [len(s.prefixes)]uint64{} && !s.anyErasure && !s.anyID {
+	if s.prefixes == [len(s.prefixes)]uint64{} && !s.anyErasure && !s.anyID && !s.anyRemoval {
 		return head
 	}
 	var flags uint64
@@ -202,7 +202,7 @@ func (s *Store) AppendHead(head []byte) []byte {
 	return head
 }
 
-func (s *Store) flags() []*bool { return []*bool{&s.purging, &s.anyErasure, &s.anyID} }
+func (s *Store) flags() []*bool { return []*bool{&s.purging, &s.anyErasure, &s.anyID, &s.anyRemoval} }
 
 // ReadHead reads what AppendHead wrote.
 func (s *Store) ReadHead(c *codec.Cursor) {

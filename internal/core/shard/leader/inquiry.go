@@ -29,6 +29,9 @@ func (l *Leader) Inquire(encoded []byte) *Inquiry {
 	}
 	q := &Inquiry{command: encoded, tombstones: l.shard.Sessions.Inquire(&command, spills)}
 	sought := cold.Sought{SessionsOf: slices.Concat(command.GetDestroyKeys().GetDevEuis(), command.GetErase().GetDevEuis()), IDs: command.GetReadIds()}
+	if list := command.GetList(); list.GetWithRemovals() {
+		sought.RemovalsOf = list.DevEuis
+	}
 	if erase := command.GetErase(); erase.GetAtUnixMs() != 0 {
 		sought.ErasuresOf = slices.Clone(erase.DevEuis)
 	}
