@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/kept"
@@ -73,7 +74,11 @@ func (d *delivery) step(data []byte) error {
 }
 
 func (d *delivery) keep(s *entry.Step, addr frame.DevAddr) {
-	d.kept.AddWithSources(addr, s.Report, s.Data, d.clock)
+	if s.Lookalike && d.level.Has(levels.RoomForLookalikes) {
+		kept.AddLookalike(d.kept, addr, s.Report, d.clock)
+	} else {
+		d.kept.AddWithSources(addr, s.Report, s.Data, d.clock)
+	}
 	if len(s.Data) > 0 {
 		d.backdateKept(addr, arrival{Came: s.Came, sources: s.Data, unverified: true})
 	} else if s.Follows == entry.FollowsRetry && d.erasureMeets(arrival{}) {

@@ -174,6 +174,7 @@ func (s *Shard) Lead() {
 			KeptRoom: env.keptRoom(), RetryRate: max(retryRate*part, leastRetryRate),
 			LostHistories: func() int { return len(env.Layout.Get().Histories) },
 			Shut:          func() bool { return topology.Shut(env.Layout.Get(), s.number) },
+			Lengths:       func() frame.Lengths { return topology.Lengths(env.Layout.Get()) },
 			InFleet:       func(addr frame.DevAddr) bool { return env.fleet.all.Load().covers(addr) },
 		},
 	})

@@ -14,7 +14,7 @@ type StepCode uint8
 // Report of a frame that was rebuilt is followed by Data, the damaged reports that it came from. The code of a
 // KeepFrame, a DeliverAgain or a KeepAgain may be followed by a Came.
 const (
-	// KeepFrame adds one: Follows (1) | Changes (4) | Report.
+	// KeepFrame adds one: Follows, with Lookalike in the top bit (1) | Changes (4) | Report.
 	KeepFrame StepCode = iota + 1
 	// DropFrame says that one found no room.
 	DropFrame
@@ -89,23 +89,31 @@ const (
 	FollowsRetry
 )
 
+const isLookalike = 0x80
+
 // Step is one step of the kept frames.
 type Step struct {
 	Code    StepCode
 	Follows Follows
-	Changes uint32 // at the frame's address, as the leader saw them
-	Number  uint64
-	Proof   Proof
-	Came    Came
-	Report  record.Report
-	Data    []byte
+	// Lookalike says that the frame takes the room which is kept for those, from the seventh level on.
+	Lookalike bool
+	Changes   uint32 // at the frame's address, as the leader saw them
+	Number    uint64
+	Proof     Proof
+	Came      Came
+	Report    record.Report
+	Data      []byte
 }
 
 func (s *Step) append(dst []byte) []byte {
 	dst = s.Came.append(append(dst, byte(s.Code)))
 	switch s.Code {
 	case KeepFrame:
-		dst = le.AppendUint32(append(dst, byte(s.Follows)), s.Changes)
+		flags := byte(s.Follows)
+		if s.Lookalike {
+			flags |= isLookalike
+		}
+		dst = le.AppendUint32(append(dst, flags), s.Changes)
 	case MoveFrame, RenewFrame, MarkDue, Tried, Surveyed, Sorted, NoteDropped, AdvancePass, FinishPass, KeepAgain:
 		dst = le.AppendUint64(dst, s.Number)
 	case DeliverFrame, RenewOwnFrame:
@@ -128,7 +136,8 @@ func ReadStep(data []byte) (Step, error) {
 	s := Step{Code: StepCode(code &^ hasCame), Came: readCame(c, code)}
 	switch s.Code {
 	case KeepFrame:
-		s.Follows, s.Changes, s.Report = Follows(c.U8()), c.U32(), record.NextReport(c)
+		flags := c.U8()
+		s.Follows, s.Lookalike, s.Changes, s.Report = Follows(flags&^isLookalike), flags&isLookalike != 0, c.U32(), record.NextReport(c)
 	case DeliverAgain:
 		s.Proof, s.Report = readPlainProof(c), record.NextReport(c)
 	case MoveFrame, RenewFrame, KeepAgain:

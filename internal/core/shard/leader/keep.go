@@ -21,6 +21,8 @@ type KeepSettings struct {
 	// InFleet reports whether an address lies in a range that the cluster's meters
 	// use, or there are no meters yet.
 	InFleet func(frame.DevAddr) bool
+	// Lengths, if set, returns the reading lengths that the cluster's meters use.
+	Lengths func() frame.Lengths
 	// RetryRate is the work that kept frames may take, in tag trials a second.
 	RetryRate float64
 	// LostHistories, if set, counts the restores and accepted losses that have led to the cluster.
@@ -75,18 +77,6 @@ const (
 	noRoom             // its range is, so its report must not be acknowledged
 )
 
-// othersPart is the part of the room, as one in so many, within which frames of any range are kept.
-// Those of a new range cannot be told from other networks' until its first meter is registered.
-const othersPart = 4
-
-// isNewcomer reports whether a frame's range has so little of the room that it may go past othersPart. Busy
-// networks nearby would otherwise shut out a new range for good. Each such range may take a fifth of what is left of three eighths.
-func (k *keeper) isNewcomer(r record.Report) bool {
-	const timesItsOwn = 4
-	store := k.shard.Kept
-	return store.Bytes()+timesItsOwn*(kept.BytesInRange(store, k.addrOf(r))+k.unapplied+kept.SizeOf(r)) <= k.KeptRoom/8*3
-}
-
 // copyKey returns what tells a copy from others of its frame. Whether a plain frame is believed
 // depends on its station, so each station's copy is new if any meter could be its sender.
 func (t *term) copyKey(r record.Report) uint64 {
@@ -105,40 +95,43 @@ func (k *keeper) keep(now time.Duration, r record.Report, next entry.Follows) ke
 	if k.copies.has(now, r.Frame(), key, hearingOf(r)) {
 		return keptBefore
 	}
-	limit, failure := k.KeptRoom, noRoom
-	switch {
-	case k.inFleet(now, r):
-	case k.isNewcomer(r):
+	limit, failure, step := k.KeptRoom, noRoom, entry.Step{Follows: next, Report: r}
+	if !k.inFleet(now, r) {
+		limit, step.Lookalike = k.roomOutsideFleet(r)
 		failure = notKept
-	default:
-		limit, failure = limit/othersPart, notKept
 	}
-	if !k.keepWithin(limit, r, nil, next, entry.Came{}) {
+	if !k.keepWithin(limit, step) {
 		return failure
 	}
 	k.copies.add(now, r.Frame(), key, hearingOf(r))
 	return keptNow
 }
 
-// reserve takes the room for a frame, and reports true, if its station's share of a limit has that.
+// fits reports whether so many bytes fit in a station's share of a limit.
+func (k *keeper) fits(limit, station, size uint64) bool {
+	store := k.shard.Kept
+	return k.unapplied+size <= uint64(admit.Quota[int64]{Limit: int64(limit), Used: int64(store.Bytes())}.Room(int64(store.BytesOf(station))))
+}
+
+// reserve takes the room for a frame, and reports true, if it fits.
 func (k *keeper) reserve(limit uint64, r record.Report, sources []byte) bool {
-	store, size := k.shard.Kept, kept.SizeOf(r)+uint64(len(sources))
-	room := admit.Quota[int64]{Limit: int64(limit), Used: int64(store.Bytes())}.Room(int64(store.BytesOf(r.Station())))
-	if k.unapplied+size > uint64(room) {
+	size := kept.SizeOf(r) + uint64(len(sources))
+	if !k.fits(limit, r.Station(), size) {
 		return false
 	}
 	k.unapplied += size
 	return true
 }
 
-// keepWithin adds a frame if reserve allows.
-func (k *keeper) keepWithin(limit uint64, r record.Report, sources []byte, next entry.Follows, came entry.Came) bool {
-	if !k.reserve(limit, r, sources) {
+// keepWithin completes and takes a step that keeps a frame, if reserve allows.
+func (k *keeper) keepWithin(limit uint64, s entry.Step) bool {
+	if !k.reserve(limit, s.Report, s.Data) {
 		return false
 	}
-	k.step(entry.Step{Code: entry.KeepFrame, Follows: next, Changes: k.shard.Kept.ChangesAt(k.addrOf(r)), Came: came, Report: r, Data: sources})
-	if next == entry.FollowsSearch {
-		k.queue.Search(k.addrOf(r), r)
+	addr := k.addrOf(s.Report)
+	s.Code, s.Changes = entry.KeepFrame, k.shard.Kept.ChangesAt(addr)
+	if k.step(s); s.Follows == entry.FollowsSearch {
+		k.queue.Search(addr, s.Report)
 	}
 	return true
 }

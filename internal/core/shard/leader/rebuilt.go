@@ -68,7 +68,7 @@ func (k *keeper) keepCandidate(now time.Duration, c *control.Candidate, request 
 		}
 		return
 	}
-	if k.copies.add(now, c.Frame, key, hearingOf(sources)); !k.keepWithin(limit, r, sources, next, came) {
+	if k.copies.add(now, c.Frame, key, hearingOf(sources)); !k.keepWithin(limit, entry.Step{Follows: next, Came: came, Report: r, Data: sources}) {
 		k.countDropped(r)
 	}
 }
