@@ -78,6 +78,59 @@ func (SessionState) EnumDescriptor() ([]byte, []int) {
 	return file_admin_proto_rawDescGZIP(), []int{0}
 }
 
+// Resource is what a node's work can wait for.
+type Resource int32
+
+const (
+	Resource_RESOURCE_UNSPECIFIED Resource = 0
+	Resource_RESOURCE_CPU         Resource = 1
+	Resource_RESOURCE_DISK        Resource = 2
+	Resource_RESOURCE_LINK        Resource = 3
+)
+
+// Enum value maps for Resource.
+var (
+	Resource_name = map[int32]string{
+		0: "RESOURCE_UNSPECIFIED",
+		1: "RESOURCE_CPU",
+		2: "RESOURCE_DISK",
+		3: "RESOURCE_LINK",
+	}
+	Resource_value = map[string]int32{
+		"RESOURCE_UNSPECIFIED": 0,
+		"RESOURCE_CPU":         1,
+		"RESOURCE_DISK":        2,
+		"RESOURCE_LINK":        3,
+	}
+)
+
+func (x Resource) Enum() *Resource {
+	p := new(Resource)
+	*p = x
+	return p
+}
+
+func (x Resource) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Resource) Descriptor() protoreflect.EnumDescriptor {
+	return file_admin_proto_enumTypes[1].Descriptor()
+}
+
+func (Resource) Type() protoreflect.EnumType {
+	return &file_admin_proto_enumTypes[1]
+}
+
+func (x Resource) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Resource.Descriptor instead.
+func (Resource) EnumDescriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{1}
+}
+
 type Meter struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	DevEui  uint64                 `protobuf:"fixed64,1,opt,name=dev_eui,json=devEui,proto3" json:"dev_eui,omitempty"`
@@ -3157,6 +3210,60 @@ func (x *NodeStatus) GetForwarders() []*Forwarder {
 	return nil
 }
 
+// Relief is the work that a slow node leaves to the others.
+type Relief struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1 to 5. The first step is its stations, searches and readers, and each further one a quarter of its leaders.
+	Steps         uint32   `protobuf:"varint,1,opt,name=steps,proto3" json:"steps,omitempty"`
+	Cause         Resource `protobuf:"varint,2,opt,name=cause,proto3,enum=reweave.v1.Resource" json:"cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Relief) Reset() {
+	*x = Relief{}
+	mi := &file_admin_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Relief) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Relief) ProtoMessage() {}
+
+func (x *Relief) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Relief.ProtoReflect.Descriptor instead.
+func (*Relief) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Relief) GetSteps() uint32 {
+	if x != nil {
+		return x.Steps
+	}
+	return 0
+}
+
+func (x *Relief) GetCause() Resource {
+	if x != nil {
+		return x.Cause
+	}
+	return Resource_RESOURCE_UNSPECIFIED
+}
+
 // SlowNode is what a node has just told its peers unasked, as it does ten times a second.
 type SlowNode struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3169,7 +3276,7 @@ type SlowNode struct {
 
 func (x *SlowNode) Reset() {
 	*x = SlowNode{}
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3181,7 +3288,7 @@ func (x *SlowNode) String() string {
 func (*SlowNode) ProtoMessage() {}
 
 func (x *SlowNode) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3194,7 +3301,7 @@ func (x *SlowNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowNode.ProtoReflect.Descriptor instead.
 func (*SlowNode) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{32}
+	return file_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SlowNode) GetLeads() []uint32 {
@@ -3226,7 +3333,7 @@ type SecondPassStatus struct {
 
 func (x *SecondPassStatus) Reset() {
 	*x = SecondPassStatus{}
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3238,7 +3345,7 @@ func (x *SecondPassStatus) String() string {
 func (*SecondPassStatus) ProtoMessage() {}
 
 func (x *SecondPassStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3251,7 +3358,7 @@ func (x *SecondPassStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecondPassStatus.ProtoReflect.Descriptor instead.
 func (*SecondPassStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{33}
+	return file_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SecondPassStatus) GetReachS() float64 {
@@ -3292,7 +3399,7 @@ type TroubledMeter struct {
 
 func (x *TroubledMeter) Reset() {
 	*x = TroubledMeter{}
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3304,7 +3411,7 @@ func (x *TroubledMeter) String() string {
 func (*TroubledMeter) ProtoMessage() {}
 
 func (x *TroubledMeter) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3317,7 +3424,7 @@ func (x *TroubledMeter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TroubledMeter.ProtoReflect.Descriptor instead.
 func (*TroubledMeter) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{34}
+	return file_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *TroubledMeter) GetDevEui() uint64 {
@@ -3359,7 +3466,7 @@ type ReportsSince struct {
 
 func (x *ReportsSince) Reset() {
 	*x = ReportsSince{}
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3478,7 @@ func (x *ReportsSince) String() string {
 func (*ReportsSince) ProtoMessage() {}
 
 func (x *ReportsSince) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3491,7 @@ func (x *ReportsSince) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportsSince.ProtoReflect.Descriptor instead.
 func (*ReportsSince) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{35}
+	return file_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReportsSince) GetReports() uint64 {
@@ -3420,7 +3527,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3432,7 +3539,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3445,7 +3552,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{36}
+	return file_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Credentials) GetOwnStep() uint32 {
@@ -3496,7 +3603,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3508,7 +3615,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3521,7 +3628,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{37}
+	return file_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Holder) GetIdentity() string {
@@ -3613,7 +3720,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3625,7 +3732,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3638,7 +3745,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{38}
+	return file_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -3801,7 +3908,7 @@ type Trend struct {
 
 func (x *Trend) Reset() {
 	*x = Trend{}
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3813,7 +3920,7 @@ func (x *Trend) String() string {
 func (*Trend) ProtoMessage() {}
 
 func (x *Trend) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3826,7 +3933,7 @@ func (x *Trend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trend.ProtoReflect.Descriptor instead.
 func (*Trend) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{39}
+	return file_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Trend) GetUsualVerdictsPerS() float64 {
@@ -3946,7 +4053,7 @@ type ShardTotals struct {
 
 func (x *ShardTotals) Reset() {
 	*x = ShardTotals{}
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3958,7 +4065,7 @@ func (x *ShardTotals) String() string {
 func (*ShardTotals) ProtoMessage() {}
 
 func (x *ShardTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3971,7 +4078,7 @@ func (x *ShardTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTotals.ProtoReflect.Descriptor instead.
 func (*ShardTotals) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{40}
+	return file_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ShardTotals) GetSessions() uint64 {
@@ -4235,7 +4342,7 @@ type ConsumerLag struct {
 
 func (x *ConsumerLag) Reset() {
 	*x = ConsumerLag{}
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4247,7 +4354,7 @@ func (x *ConsumerLag) String() string {
 func (*ConsumerLag) ProtoMessage() {}
 
 func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4260,7 +4367,7 @@ func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerLag.ProtoReflect.Descriptor instead.
 func (*ConsumerLag) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{41}
+	return file_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ConsumerLag) GetName() string {
@@ -4326,7 +4433,7 @@ type StationStatus struct {
 
 func (x *StationStatus) Reset() {
 	*x = StationStatus{}
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4338,7 +4445,7 @@ func (x *StationStatus) String() string {
 func (*StationStatus) ProtoMessage() {}
 
 func (x *StationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4351,7 +4458,7 @@ func (x *StationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StationStatus.ProtoReflect.Descriptor instead.
 func (*StationStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{42}
+	return file_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *StationStatus) GetStation() uint64 {
@@ -4455,7 +4562,7 @@ type MeterTrouble struct {
 
 func (x *MeterTrouble) Reset() {
 	*x = MeterTrouble{}
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4467,7 +4574,7 @@ func (x *MeterTrouble) String() string {
 func (*MeterTrouble) ProtoMessage() {}
 
 func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4480,7 +4587,7 @@ func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterTrouble.ProtoReflect.Descriptor instead.
 func (*MeterTrouble) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{43}
+	return file_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *MeterTrouble) GetDevEui() uint64 {
@@ -4547,7 +4654,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4559,7 +4666,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4572,7 +4679,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{44}
+	return file_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *TopologyChange) GetChange() isTopologyChange_Change {
@@ -4777,7 +4884,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4789,7 +4896,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4802,7 +4909,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{45}
+	return file_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RecoveryStep) GetName() uint64 {
@@ -4853,7 +4960,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_admin_proto_msgTypes[46]
+	mi := &file_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4865,7 +4972,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[46]
+	mi := &file_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4878,7 +4985,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{46}
+	return file_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Split) GetShards() []uint32 {
@@ -4899,7 +5006,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4911,7 +5018,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4924,7 +5031,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{47}
+	return file_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Replacement) GetOld() uint32 {
@@ -4950,7 +5057,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_admin_proto_msgTypes[48]
+	mi := &file_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4962,7 +5069,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[48]
+	mi := &file_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4975,7 +5082,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{48}
+	return file_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *VouchRequest) GetNodes() []uint32 {
@@ -4993,7 +5100,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_admin_proto_msgTypes[49]
+	mi := &file_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5005,7 +5112,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[49]
+	mi := &file_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5018,7 +5125,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{49}
+	return file_admin_proto_rawDescGZIP(), []int{50}
 }
 
 type DiscardSetAsideRequest struct {
@@ -5030,7 +5137,7 @@ type DiscardSetAsideRequest struct {
 
 func (x *DiscardSetAsideRequest) Reset() {
 	*x = DiscardSetAsideRequest{}
-	mi := &file_admin_proto_msgTypes[50]
+	mi := &file_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5042,7 +5149,7 @@ func (x *DiscardSetAsideRequest) String() string {
 func (*DiscardSetAsideRequest) ProtoMessage() {}
 
 func (x *DiscardSetAsideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[50]
+	mi := &file_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5055,7 +5162,7 @@ func (x *DiscardSetAsideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardSetAsideRequest.ProtoReflect.Descriptor instead.
 func (*DiscardSetAsideRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{50}
+	return file_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *DiscardSetAsideRequest) GetNode() uint32 {
@@ -5073,7 +5180,7 @@ type DiscardSetAsideResponse struct {
 
 func (x *DiscardSetAsideResponse) Reset() {
 	*x = DiscardSetAsideResponse{}
-	mi := &file_admin_proto_msgTypes[51]
+	mi := &file_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5085,7 +5192,7 @@ func (x *DiscardSetAsideResponse) String() string {
 func (*DiscardSetAsideResponse) ProtoMessage() {}
 
 func (x *DiscardSetAsideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[51]
+	mi := &file_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5098,7 +5205,7 @@ func (x *DiscardSetAsideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardSetAsideResponse.ProtoReflect.Descriptor instead.
 func (*DiscardSetAsideResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{51}
+	return file_admin_proto_rawDescGZIP(), []int{52}
 }
 
 type AcceptLossRequest struct {
@@ -5113,7 +5220,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_admin_proto_msgTypes[52]
+	mi := &file_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5125,7 +5232,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[52]
+	mi := &file_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5138,7 +5245,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{52}
+	return file_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *AcceptLossRequest) GetGroups() []uint32 {
@@ -5165,7 +5272,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_admin_proto_msgTypes[53]
+	mi := &file_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5177,7 +5284,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[53]
+	mi := &file_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5190,7 +5297,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{53}
+	return file_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AcceptLossResponse) GetForced() []uint32 {
@@ -5495,7 +5602,10 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"forwarders\x18\x8d\x01 \x03(\v2\x15.reweave.v1.ForwarderR\n" +
 	"forwardersB\x15\n" +
-	"\x13_spare_memory_bytes\"=\n" +
+	"\x13_spare_memory_bytes\"J\n" +
+	"\x06Relief\x12\x14\n" +
+	"\x05steps\x18\x01 \x01(\rR\x05steps\x12*\n" +
+	"\x05cause\x18\x02 \x01(\x0e2\x14.reweave.v1.ResourceR\x05cause\"=\n" +
 	"\bSlowNode\x12\x14\n" +
 	"\x05leads\x18\x01 \x03(\rR\x05leads\x12\x1b\n" +
 	"\tdisk_full\x18\x02 \x01(\bR\bdiskFull\"Y\n" +
@@ -5668,7 +5778,12 @@ const file_admin_proto_rawDesc = "" +
 	"\x15SESSION_STATE_CURRENT\x10\x01\x12\x1c\n" +
 	"\x18SESSION_STATE_SUPERSEDED\x10\x02\x12\x17\n" +
 	"\x13SESSION_STATE_ENDED\x10\x03\x12\x19\n" +
-	"\x15SESSION_STATE_PENDING\x10\x042\xa2\n" +
+	"\x15SESSION_STATE_PENDING\x10\x04*\\\n" +
+	"\bResource\x12\x18\n" +
+	"\x14RESOURCE_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fRESOURCE_CPU\x10\x01\x12\x11\n" +
+	"\rRESOURCE_DISK\x10\x02\x12\x11\n" +
+	"\rRESOURCE_LINK\x10\x032\xa2\n" +
 	"\n" +
 	"\x05Admin\x12=\n" +
 	"\tGetTicket\x12\x1c.reweave.v1.GetTicketRequest\x1a\x12.reweave.v1.Ticket\x12H\n" +
@@ -5705,192 +5820,195 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_admin_proto_goTypes = []any{
 	(SessionState)(0),               // 0: reweave.v1.SessionState
-	(*Meter)(nil),                   // 1: reweave.v1.Meter
-	(*KeyChange)(nil),               // 2: reweave.v1.KeyChange
-	(*ConfigureMetersResponse)(nil), // 3: reweave.v1.ConfigureMetersResponse
-	(*FindMetersRequest)(nil),       // 4: reweave.v1.FindMetersRequest
-	(*FoundMeters)(nil),             // 5: reweave.v1.FoundMeters
-	(*UplinkFormat)(nil),            // 6: reweave.v1.UplinkFormat
-	(*GetTicketRequest)(nil),        // 7: reweave.v1.GetTicketRequest
-	(*Ticket)(nil),                  // 8: reweave.v1.Ticket
-	(*PutMetersRequest)(nil),        // 9: reweave.v1.PutMetersRequest
-	(*PutMetersResponse)(nil),       // 10: reweave.v1.PutMetersResponse
-	(*MixedKeys)(nil),               // 11: reweave.v1.MixedKeys
-	(*KeyConflict)(nil),             // 12: reweave.v1.KeyConflict
-	(*RemoveMetersRequest)(nil),     // 13: reweave.v1.RemoveMetersRequest
-	(*RemoveMetersResponse)(nil),    // 14: reweave.v1.RemoveMetersResponse
-	(*ListKeptRequest)(nil),         // 15: reweave.v1.ListKeptRequest
-	(*KeptPage)(nil),                // 16: reweave.v1.KeptPage
-	(*KeptAddress)(nil),             // 17: reweave.v1.KeptAddress
-	(*GetMeterRequest)(nil),         // 18: reweave.v1.GetMeterRequest
-	(*MeterInfo)(nil),               // 19: reweave.v1.MeterInfo
-	(*SessionInfo)(nil),             // 20: reweave.v1.SessionInfo
-	(*Arrears)(nil),                 // 21: reweave.v1.Arrears
-	(*Silence)(nil),                 // 22: reweave.v1.Silence
-	(*ExplainRequest)(nil),          // 23: reweave.v1.ExplainRequest
-	(*Explanation)(nil),             // 24: reweave.v1.Explanation
-	(*MeterHistoryRequest)(nil),     // 25: reweave.v1.MeterHistoryRequest
-	(*MeterHistory)(nil),            // 26: reweave.v1.MeterHistory
-	(*ListMetersRequest)(nil),       // 27: reweave.v1.ListMetersRequest
-	(*MeterPage)(nil),               // 28: reweave.v1.MeterPage
-	(*ListedSession)(nil),           // 29: reweave.v1.ListedSession
-	(*StatusRequest)(nil),           // 30: reweave.v1.StatusRequest
-	(*ClusterStatus)(nil),           // 31: reweave.v1.ClusterStatus
-	(*NodeStatus)(nil),              // 32: reweave.v1.NodeStatus
-	(*SlowNode)(nil),                // 33: reweave.v1.SlowNode
-	(*SecondPassStatus)(nil),        // 34: reweave.v1.SecondPassStatus
-	(*TroubledMeter)(nil),           // 35: reweave.v1.TroubledMeter
-	(*ReportsSince)(nil),            // 36: reweave.v1.ReportsSince
-	(*Credentials)(nil),             // 37: reweave.v1.Credentials
-	(*Holder)(nil),                  // 38: reweave.v1.Holder
-	(*ReplicaStatus)(nil),           // 39: reweave.v1.ReplicaStatus
-	(*Trend)(nil),                   // 40: reweave.v1.Trend
-	(*ShardTotals)(nil),             // 41: reweave.v1.ShardTotals
-	(*ConsumerLag)(nil),             // 42: reweave.v1.ConsumerLag
-	(*StationStatus)(nil),           // 43: reweave.v1.StationStatus
-	(*MeterTrouble)(nil),            // 44: reweave.v1.MeterTrouble
-	(*TopologyChange)(nil),          // 45: reweave.v1.TopologyChange
-	(*RecoveryStep)(nil),            // 46: reweave.v1.RecoveryStep
-	(*Split)(nil),                   // 47: reweave.v1.Split
-	(*Replacement)(nil),             // 48: reweave.v1.Replacement
-	(*VouchRequest)(nil),            // 49: reweave.v1.VouchRequest
-	(*VouchResponse)(nil),           // 50: reweave.v1.VouchResponse
-	(*DiscardSetAsideRequest)(nil),  // 51: reweave.v1.DiscardSetAsideRequest
-	(*DiscardSetAsideResponse)(nil), // 52: reweave.v1.DiscardSetAsideResponse
-	(*AcceptLossRequest)(nil),       // 53: reweave.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),      // 54: reweave.v1.AcceptLossResponse
-	nil,                             // 55: reweave.v1.PutMetersResponse.LastErasuresEntry
-	nil,                             // 56: reweave.v1.Trend.StalledSEntry
-	(Profile)(0),                    // 57: reweave.v1.Profile
-	(*Reading)(nil),                 // 58: reweave.v1.Reading
-	(*Verdict)(nil),                 // 59: reweave.v1.Verdict
-	(*Forgotten)(nil),               // 60: reweave.v1.Forgotten
-	(*Topology)(nil),                // 61: reweave.v1.Topology
-	(*Forwarder)(nil),               // 62: reweave.v1.Forwarder
-	(Reason)(0),                     // 63: reweave.v1.Reason
-	(*PayloadLooks)(nil),            // 64: reweave.v1.PayloadLooks
-	(*Position)(nil),                // 65: reweave.v1.Position
-	(*Spool)(nil),                   // 66: reweave.v1.Spool
-	(*Resending)(nil),               // 67: reweave.v1.Resending
-	(*Node)(nil),                    // 68: reweave.v1.Node
-	(*Revocation)(nil),              // 69: reweave.v1.Revocation
-	(*Backups)(nil),                 // 70: reweave.v1.Backups
-	(*NamedCount)(nil),              // 71: reweave.v1.NamedCount
-	(*CorrectReadingsRequest)(nil),  // 72: reweave.v1.CorrectReadingsRequest
-	(*AccountsRequest)(nil),         // 73: reweave.v1.AccountsRequest
-	(*Corrections)(nil),             // 74: reweave.v1.Corrections
-	(*Accounts)(nil),                // 75: reweave.v1.Accounts
+	(Resource)(0),                   // 1: reweave.v1.Resource
+	(*Meter)(nil),                   // 2: reweave.v1.Meter
+	(*KeyChange)(nil),               // 3: reweave.v1.KeyChange
+	(*ConfigureMetersResponse)(nil), // 4: reweave.v1.ConfigureMetersResponse
+	(*FindMetersRequest)(nil),       // 5: reweave.v1.FindMetersRequest
+	(*FoundMeters)(nil),             // 6: reweave.v1.FoundMeters
+	(*UplinkFormat)(nil),            // 7: reweave.v1.UplinkFormat
+	(*GetTicketRequest)(nil),        // 8: reweave.v1.GetTicketRequest
+	(*Ticket)(nil),                  // 9: reweave.v1.Ticket
+	(*PutMetersRequest)(nil),        // 10: reweave.v1.PutMetersRequest
+	(*PutMetersResponse)(nil),       // 11: reweave.v1.PutMetersResponse
+	(*MixedKeys)(nil),               // 12: reweave.v1.MixedKeys
+	(*KeyConflict)(nil),             // 13: reweave.v1.KeyConflict
+	(*RemoveMetersRequest)(nil),     // 14: reweave.v1.RemoveMetersRequest
+	(*RemoveMetersResponse)(nil),    // 15: reweave.v1.RemoveMetersResponse
+	(*ListKeptRequest)(nil),         // 16: reweave.v1.ListKeptRequest
+	(*KeptPage)(nil),                // 17: reweave.v1.KeptPage
+	(*KeptAddress)(nil),             // 18: reweave.v1.KeptAddress
+	(*GetMeterRequest)(nil),         // 19: reweave.v1.GetMeterRequest
+	(*MeterInfo)(nil),               // 20: reweave.v1.MeterInfo
+	(*SessionInfo)(nil),             // 21: reweave.v1.SessionInfo
+	(*Arrears)(nil),                 // 22: reweave.v1.Arrears
+	(*Silence)(nil),                 // 23: reweave.v1.Silence
+	(*ExplainRequest)(nil),          // 24: reweave.v1.ExplainRequest
+	(*Explanation)(nil),             // 25: reweave.v1.Explanation
+	(*MeterHistoryRequest)(nil),     // 26: reweave.v1.MeterHistoryRequest
+	(*MeterHistory)(nil),            // 27: reweave.v1.MeterHistory
+	(*ListMetersRequest)(nil),       // 28: reweave.v1.ListMetersRequest
+	(*MeterPage)(nil),               // 29: reweave.v1.MeterPage
+	(*ListedSession)(nil),           // 30: reweave.v1.ListedSession
+	(*StatusRequest)(nil),           // 31: reweave.v1.StatusRequest
+	(*ClusterStatus)(nil),           // 32: reweave.v1.ClusterStatus
+	(*NodeStatus)(nil),              // 33: reweave.v1.NodeStatus
+	(*Relief)(nil),                  // 34: reweave.v1.Relief
+	(*SlowNode)(nil),                // 35: reweave.v1.SlowNode
+	(*SecondPassStatus)(nil),        // 36: reweave.v1.SecondPassStatus
+	(*TroubledMeter)(nil),           // 37: reweave.v1.TroubledMeter
+	(*ReportsSince)(nil),            // 38: reweave.v1.ReportsSince
+	(*Credentials)(nil),             // 39: reweave.v1.Credentials
+	(*Holder)(nil),                  // 40: reweave.v1.Holder
+	(*ReplicaStatus)(nil),           // 41: reweave.v1.ReplicaStatus
+	(*Trend)(nil),                   // 42: reweave.v1.Trend
+	(*ShardTotals)(nil),             // 43: reweave.v1.ShardTotals
+	(*ConsumerLag)(nil),             // 44: reweave.v1.ConsumerLag
+	(*StationStatus)(nil),           // 45: reweave.v1.StationStatus
+	(*MeterTrouble)(nil),            // 46: reweave.v1.MeterTrouble
+	(*TopologyChange)(nil),          // 47: reweave.v1.TopologyChange
+	(*RecoveryStep)(nil),            // 48: reweave.v1.RecoveryStep
+	(*Split)(nil),                   // 49: reweave.v1.Split
+	(*Replacement)(nil),             // 50: reweave.v1.Replacement
+	(*VouchRequest)(nil),            // 51: reweave.v1.VouchRequest
+	(*VouchResponse)(nil),           // 52: reweave.v1.VouchResponse
+	(*DiscardSetAsideRequest)(nil),  // 53: reweave.v1.DiscardSetAsideRequest
+	(*DiscardSetAsideResponse)(nil), // 54: reweave.v1.DiscardSetAsideResponse
+	(*AcceptLossRequest)(nil),       // 55: reweave.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),      // 56: reweave.v1.AcceptLossResponse
+	nil,                             // 57: reweave.v1.PutMetersResponse.LastErasuresEntry
+	nil,                             // 58: reweave.v1.Trend.StalledSEntry
+	(Profile)(0),                    // 59: reweave.v1.Profile
+	(*Reading)(nil),                 // 60: reweave.v1.Reading
+	(*Verdict)(nil),                 // 61: reweave.v1.Verdict
+	(*Forgotten)(nil),               // 62: reweave.v1.Forgotten
+	(*Topology)(nil),                // 63: reweave.v1.Topology
+	(*Forwarder)(nil),               // 64: reweave.v1.Forwarder
+	(Reason)(0),                     // 65: reweave.v1.Reason
+	(*PayloadLooks)(nil),            // 66: reweave.v1.PayloadLooks
+	(*Position)(nil),                // 67: reweave.v1.Position
+	(*Spool)(nil),                   // 68: reweave.v1.Spool
+	(*Resending)(nil),               // 69: reweave.v1.Resending
+	(*Node)(nil),                    // 70: reweave.v1.Node
+	(*Revocation)(nil),              // 71: reweave.v1.Revocation
+	(*Backups)(nil),                 // 72: reweave.v1.Backups
+	(*NamedCount)(nil),              // 73: reweave.v1.NamedCount
+	(*CorrectReadingsRequest)(nil),  // 74: reweave.v1.CorrectReadingsRequest
+	(*AccountsRequest)(nil),         // 75: reweave.v1.AccountsRequest
+	(*Corrections)(nil),             // 76: reweave.v1.Corrections
+	(*Accounts)(nil),                // 77: reweave.v1.Accounts
 }
 var file_admin_proto_depIdxs = []int32{
-	57, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
-	6,  // 1: reweave.v1.Meter.other_formats:type_name -> reweave.v1.UplinkFormat
-	2,  // 2: reweave.v1.Meter.app_s_key_since:type_name -> reweave.v1.KeyChange
-	19, // 3: reweave.v1.FoundMeters.meters:type_name -> reweave.v1.MeterInfo
-	1,  // 4: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
-	12, // 5: reweave.v1.PutMetersResponse.conflicts:type_name -> reweave.v1.KeyConflict
-	11, // 6: reweave.v1.PutMetersResponse.mixed_keys:type_name -> reweave.v1.MixedKeys
-	55, // 7: reweave.v1.PutMetersResponse.last_erasures:type_name -> reweave.v1.PutMetersResponse.LastErasuresEntry
-	1,  // 8: reweave.v1.RemoveMetersRequest.sessions:type_name -> reweave.v1.Meter
-	17, // 9: reweave.v1.KeptPage.addresses:type_name -> reweave.v1.KeptAddress
-	20, // 10: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
-	57, // 11: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
+	59, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
+	7,  // 1: reweave.v1.Meter.other_formats:type_name -> reweave.v1.UplinkFormat
+	3,  // 2: reweave.v1.Meter.app_s_key_since:type_name -> reweave.v1.KeyChange
+	20, // 3: reweave.v1.FoundMeters.meters:type_name -> reweave.v1.MeterInfo
+	2,  // 4: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
+	13, // 5: reweave.v1.PutMetersResponse.conflicts:type_name -> reweave.v1.KeyConflict
+	12, // 6: reweave.v1.PutMetersResponse.mixed_keys:type_name -> reweave.v1.MixedKeys
+	57, // 7: reweave.v1.PutMetersResponse.last_erasures:type_name -> reweave.v1.PutMetersResponse.LastErasuresEntry
+	2,  // 8: reweave.v1.RemoveMetersRequest.sessions:type_name -> reweave.v1.Meter
+	18, // 9: reweave.v1.KeptPage.addresses:type_name -> reweave.v1.KeptAddress
+	21, // 10: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
+	59, // 11: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
 	0,  // 12: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
-	6,  // 13: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
-	57, // 14: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
-	22, // 15: reweave.v1.SessionInfo.silence:type_name -> reweave.v1.Silence
-	44, // 16: reweave.v1.SessionInfo.trouble:type_name -> reweave.v1.MeterTrouble
-	21, // 17: reweave.v1.SessionInfo.arrears:type_name -> reweave.v1.Arrears
-	19, // 18: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
-	58, // 19: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
-	59, // 20: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
-	58, // 21: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
-	19, // 22: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
-	58, // 23: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
-	59, // 24: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
-	58, // 25: reweave.v1.MeterHistory.later:type_name -> reweave.v1.Reading
-	60, // 26: reweave.v1.MeterHistory.forgotten:type_name -> reweave.v1.Forgotten
-	44, // 27: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
-	29, // 28: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
-	20, // 29: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
-	44, // 30: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
-	61, // 31: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
-	32, // 32: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
-	33, // 33: reweave.v1.NodeStatus.slow:type_name -> reweave.v1.SlowNode
-	39, // 34: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
-	43, // 35: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
-	44, // 36: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
-	58, // 37: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
-	37, // 38: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
-	36, // 39: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
-	35, // 40: reweave.v1.NodeStatus.troubled_meters:type_name -> reweave.v1.TroubledMeter
-	34, // 41: reweave.v1.NodeStatus.second_pass:type_name -> reweave.v1.SecondPassStatus
-	62, // 42: reweave.v1.NodeStatus.forwarders:type_name -> reweave.v1.Forwarder
-	63, // 43: reweave.v1.TroubledMeter.reason:type_name -> reweave.v1.Reason
-	38, // 44: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
-	41, // 45: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
-	42, // 46: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
-	40, // 47: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
-	64, // 48: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
-	56, // 49: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
-	12, // 50: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
-	65, // 51: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
-	66, // 52: reweave.v1.StationStatus.spool:type_name -> reweave.v1.Spool
-	67, // 53: reweave.v1.StationStatus.resending:type_name -> reweave.v1.Resending
-	57, // 54: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
-	68, // 55: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
-	48, // 56: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
-	69, // 57: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
-	47, // 58: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
-	46, // 59: reweave.v1.TopologyChange.recover:type_name -> reweave.v1.RecoveryStep
-	70, // 60: reweave.v1.TopologyChange.set_backups:type_name -> reweave.v1.Backups
-	70, // 61: reweave.v1.TopologyChange.backed_up:type_name -> reweave.v1.Backups
-	71, // 62: reweave.v1.RecoveryStep.imported:type_name -> reweave.v1.NamedCount
-	68, // 63: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
-	7,  // 64: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
-	9,  // 65: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
-	9,  // 66: reweave.v1.Admin.ConfigureMeters:input_type -> reweave.v1.PutMetersRequest
-	13, // 67: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
-	13, // 68: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
-	18, // 69: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
-	4,  // 70: reweave.v1.Admin.FindMeters:input_type -> reweave.v1.FindMetersRequest
-	23, // 71: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
-	25, // 72: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
-	72, // 73: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
-	27, // 74: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
-	15, // 75: reweave.v1.Admin.ListKept:input_type -> reweave.v1.ListKeptRequest
-	73, // 76: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
-	30, // 77: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
-	45, // 78: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
-	53, // 79: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
-	49, // 80: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
-	51, // 81: reweave.v1.Admin.DiscardSetAside:input_type -> reweave.v1.DiscardSetAsideRequest
-	8,  // 82: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
-	10, // 83: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
-	3,  // 84: reweave.v1.Admin.ConfigureMeters:output_type -> reweave.v1.ConfigureMetersResponse
-	14, // 85: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
-	14, // 86: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
-	19, // 87: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
-	5,  // 88: reweave.v1.Admin.FindMeters:output_type -> reweave.v1.FoundMeters
-	24, // 89: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
-	26, // 90: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
-	74, // 91: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
-	28, // 92: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
-	16, // 93: reweave.v1.Admin.ListKept:output_type -> reweave.v1.KeptPage
-	75, // 94: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
-	31, // 95: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
-	61, // 96: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
-	54, // 97: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
-	50, // 98: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
-	52, // 99: reweave.v1.Admin.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
-	82, // [82:100] is the sub-list for method output_type
-	64, // [64:82] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	7,  // 13: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
+	59, // 14: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
+	23, // 15: reweave.v1.SessionInfo.silence:type_name -> reweave.v1.Silence
+	46, // 16: reweave.v1.SessionInfo.trouble:type_name -> reweave.v1.MeterTrouble
+	22, // 17: reweave.v1.SessionInfo.arrears:type_name -> reweave.v1.Arrears
+	20, // 18: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
+	60, // 19: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
+	61, // 20: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
+	60, // 21: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
+	20, // 22: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
+	60, // 23: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
+	61, // 24: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
+	60, // 25: reweave.v1.MeterHistory.later:type_name -> reweave.v1.Reading
+	62, // 26: reweave.v1.MeterHistory.forgotten:type_name -> reweave.v1.Forgotten
+	46, // 27: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
+	30, // 28: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
+	21, // 29: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
+	46, // 30: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
+	63, // 31: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
+	33, // 32: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
+	35, // 33: reweave.v1.NodeStatus.slow:type_name -> reweave.v1.SlowNode
+	41, // 34: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
+	45, // 35: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
+	46, // 36: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
+	60, // 37: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
+	39, // 38: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
+	38, // 39: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
+	37, // 40: reweave.v1.NodeStatus.troubled_meters:type_name -> reweave.v1.TroubledMeter
+	36, // 41: reweave.v1.NodeStatus.second_pass:type_name -> reweave.v1.SecondPassStatus
+	64, // 42: reweave.v1.NodeStatus.forwarders:type_name -> reweave.v1.Forwarder
+	1,  // 43: reweave.v1.Relief.cause:type_name -> reweave.v1.Resource
+	65, // 44: reweave.v1.TroubledMeter.reason:type_name -> reweave.v1.Reason
+	40, // 45: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
+	43, // 46: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
+	44, // 47: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
+	42, // 48: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
+	66, // 49: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
+	58, // 50: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
+	13, // 51: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
+	67, // 52: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
+	68, // 53: reweave.v1.StationStatus.spool:type_name -> reweave.v1.Spool
+	69, // 54: reweave.v1.StationStatus.resending:type_name -> reweave.v1.Resending
+	59, // 55: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
+	70, // 56: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
+	50, // 57: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
+	71, // 58: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
+	49, // 59: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
+	48, // 60: reweave.v1.TopologyChange.recover:type_name -> reweave.v1.RecoveryStep
+	72, // 61: reweave.v1.TopologyChange.set_backups:type_name -> reweave.v1.Backups
+	72, // 62: reweave.v1.TopologyChange.backed_up:type_name -> reweave.v1.Backups
+	73, // 63: reweave.v1.RecoveryStep.imported:type_name -> reweave.v1.NamedCount
+	70, // 64: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
+	8,  // 65: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
+	10, // 66: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
+	10, // 67: reweave.v1.Admin.ConfigureMeters:input_type -> reweave.v1.PutMetersRequest
+	14, // 68: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
+	14, // 69: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
+	19, // 70: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
+	5,  // 71: reweave.v1.Admin.FindMeters:input_type -> reweave.v1.FindMetersRequest
+	24, // 72: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
+	26, // 73: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
+	74, // 74: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
+	28, // 75: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
+	16, // 76: reweave.v1.Admin.ListKept:input_type -> reweave.v1.ListKeptRequest
+	75, // 77: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
+	31, // 78: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
+	47, // 79: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
+	55, // 80: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
+	51, // 81: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
+	53, // 82: reweave.v1.Admin.DiscardSetAside:input_type -> reweave.v1.DiscardSetAsideRequest
+	9,  // 83: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
+	11, // 84: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
+	4,  // 85: reweave.v1.Admin.ConfigureMeters:output_type -> reweave.v1.ConfigureMetersResponse
+	15, // 86: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
+	15, // 87: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
+	20, // 88: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
+	6,  // 89: reweave.v1.Admin.FindMeters:output_type -> reweave.v1.FoundMeters
+	25, // 90: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
+	27, // 91: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
+	76, // 92: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
+	29, // 93: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
+	17, // 94: reweave.v1.Admin.ListKept:output_type -> reweave.v1.KeptPage
+	77, // 95: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
+	32, // 96: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
+	63, // 97: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
+	56, // 98: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
+	52, // 99: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
+	54, // 100: reweave.v1.Admin.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
+	83, // [83:101] is the sub-list for method output_type
+	65, // [65:83] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -5911,8 +6029,8 @@ func file_admin_proto_init() {
 	}
 	file_admin_proto_msgTypes[20].OneofWrappers = []any{}
 	file_admin_proto_msgTypes[31].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[39].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[44].OneofWrappers = []any{
+	file_admin_proto_msgTypes[40].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[45].OneofWrappers = []any{
 		(*TopologyChange_Add)(nil),
 		(*TopologyChange_Drain)(nil),
 		(*TopologyChange_Remove)(nil),
@@ -5930,8 +6048,8 @@ func file_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   56,
+			NumEnums:      2,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

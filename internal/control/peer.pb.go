@@ -860,7 +860,7 @@ type Beacon struct {
 	FsyncUs uint32 `protobuf:"varint,9,opt,name=fsync_us,json=fsyncUs,proto3" json:"fsync_us,omitempty"`
 	// It has just heard from every group's leader, and passes requests on to them.
 	GoBetween bool `protobuf:"varint,10,opt,name=go_between,json=goBetween,proto3" json:"go_between,omitempty"`
-	// Its recent worst round trip to the nearer half of its peers; 0 if it does not know.
+	// Its recent round trip to the nearer half of its peers; 0 if it does not know.
 	RoundTripUs uint32 `protobuf:"varint,11,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
 	// The newest level of formats that it reads; 0 stands for 1.
 	Level uint32 `protobuf:"varint,12,opt,name=level,proto3" json:"level,omitempty"`
@@ -883,8 +883,16 @@ type Beacon struct {
 	LoadPercent       uint32  `protobuf:"varint,35,opt,name=load_percent,json=loadPercent,proto3" json:"load_percent,omitempty"`
 	BacklogAffordedMs *uint64 `protobuf:"varint,36,opt,name=backlog_afforded_ms,json=backlogAffordedMs,proto3,oneof" json:"backlog_afforded_ms,omitempty"`
 	BacklogPackMs     *uint64 `protobuf:"varint,37,opt,name=backlog_pack_ms,json=backlogPackMs,proto3,oneof" json:"backlog_pack_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With fsync_us and round_trip_us, this makes a fitness.Wait. Release 0.7 gives none.
+	CpuWaitUs *uint32 `protobuf:"varint,50,opt,name=cpu_wait_us,json=cpuWaitUs,proto3,oneof" json:"cpu_wait_us,omitempty"`
+	// Set while it is slow.
+	Relief *api.Relief `protobuf:"bytes,51,opt,name=relief,proto3" json:"relief,omitempty"`
+	// Those of the peers that it hears itself.
+	HearsRelieved []*HeardRelief `protobuf:"bytes,52,rep,name=hears_relieved,json=hearsRelieved,proto3" json:"hears_relieved,omitempty"`
+	// The peers whose answers come so late that they may be unable to say so themselves.
+	FindsLate     []uint32 `protobuf:"varint,53,rep,packed,name=finds_late,json=findsLate,proto3" json:"finds_late,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Beacon) Reset() {
@@ -1071,6 +1079,86 @@ func (x *Beacon) GetBacklogPackMs() uint64 {
 	return 0
 }
 
+func (x *Beacon) GetCpuWaitUs() uint32 {
+	if x != nil && x.CpuWaitUs != nil {
+		return *x.CpuWaitUs
+	}
+	return 0
+}
+
+func (x *Beacon) GetRelief() *api.Relief {
+	if x != nil {
+		return x.Relief
+	}
+	return nil
+}
+
+func (x *Beacon) GetHearsRelieved() []*HeardRelief {
+	if x != nil {
+		return x.HearsRelieved
+	}
+	return nil
+}
+
+func (x *Beacon) GetFindsLate() []uint32 {
+	if x != nil {
+		return x.FindsLate
+	}
+	return nil
+}
+
+type HeardRelief struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Relief        *api.Relief            `protobuf:"bytes,2,opt,name=relief,proto3" json:"relief,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeardRelief) Reset() {
+	*x = HeardRelief{}
+	mi := &file_peer_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeardRelief) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeardRelief) ProtoMessage() {}
+
+func (x *HeardRelief) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeardRelief.ProtoReflect.Descriptor instead.
+func (*HeardRelief) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *HeardRelief) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *HeardRelief) GetRelief() *api.Relief {
+	if x != nil {
+		return x.Relief
+	}
+	return nil
+}
+
 // Lead is a group that a node leads.
 type Lead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1084,7 +1172,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1184,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1197,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Lead) GetGroup() uint32 {
@@ -1162,7 +1250,7 @@ type Candidates struct {
 
 func (x *Candidates) Reset() {
 	*x = Candidates{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1262,7 @@ func (x *Candidates) String() string {
 func (*Candidates) ProtoMessage() {}
 
 func (x *Candidates) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1275,7 @@ func (x *Candidates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidates.ProtoReflect.Descriptor instead.
 func (*Candidates) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Candidates) GetCandidates() []*Candidate {
@@ -1290,7 +1378,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1390,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1403,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Candidate) GetFrame() []byte {
@@ -1387,7 +1475,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1487,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1500,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Resolution) GetHeld() []uint64 {
@@ -1455,7 +1543,7 @@ type Stray struct {
 
 func (x *Stray) Reset() {
 	*x = Stray{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1555,7 @@ func (x *Stray) String() string {
 func (*Stray) ProtoMessage() {}
 
 func (x *Stray) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1568,7 @@ func (x *Stray) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stray.ProtoReflect.Descriptor instead.
 func (*Stray) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Stray) GetShard() uint32 {
@@ -1535,7 +1623,7 @@ type TypesRequest struct {
 
 func (x *TypesRequest) Reset() {
 	*x = TypesRequest{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1635,7 @@ func (x *TypesRequest) String() string {
 func (*TypesRequest) ProtoMessage() {}
 
 func (x *TypesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1648,7 @@ func (x *TypesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TypesRequest.ProtoReflect.Descriptor instead.
 func (*TypesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TypesRequest) GetShard() uint32 {
@@ -1589,7 +1677,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1689,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1702,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Origin) GetDevEui() uint64 {
@@ -1648,7 +1736,7 @@ type Types struct {
 
 func (x *Types) Reset() {
 	*x = Types{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1748,7 @@ func (x *Types) String() string {
 func (*Types) ProtoMessage() {}
 
 func (x *Types) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1761,7 @@ func (x *Types) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Types.ProtoReflect.Descriptor instead.
 func (*Types) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Types) GetTypes() []string {
@@ -1693,7 +1781,7 @@ type RelayStatusRequest struct {
 
 func (x *RelayStatusRequest) Reset() {
 	*x = RelayStatusRequest{}
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1793,7 @@ func (x *RelayStatusRequest) String() string {
 func (*RelayStatusRequest) ProtoMessage() {}
 
 func (x *RelayStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1806,7 @@ func (x *RelayStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayStatusRequest.ProtoReflect.Descriptor instead.
 func (*RelayStatusRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{24}
+	return file_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RelayStatusRequest) GetNode() uint32 {
@@ -1798,7 +1886,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x03day\x18\x01 \x01(\rR\x03day\x12!\n" +
 	"\ras_of_unix_ms\x18\x02 \x01(\x03R\n" +
 	"asOfUnixMs\x120\n" +
-	"\baccounts\x18\x03 \x01(\v2\x14.reweave.v1.AccountsR\baccounts\"\x8e\x06\n" +
+	"\baccounts\x18\x03 \x01(\v2\x14.reweave.v1.AccountsR\baccounts\"\xd6\a\n" +
 	"\x06Beacon\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12.\n" +
 	"\x05leads\x18\x02 \x03(\v2\x18.reweave.control.v1.LeadR\x05leads\x12\x14\n" +
@@ -1827,9 +1915,18 @@ const file_peer_proto_rawDesc = "" +
 	"close_lots\x18\x1e \x01(\rR\tcloseLots\x12!\n" +
 	"\fload_percent\x18# \x01(\rR\vloadPercent\x123\n" +
 	"\x13backlog_afforded_ms\x18$ \x01(\x04H\x00R\x11backlogAffordedMs\x88\x01\x01\x12+\n" +
-	"\x0fbacklog_pack_ms\x18% \x01(\x04H\x01R\rbacklogPackMs\x88\x01\x01B\x16\n" +
+	"\x0fbacklog_pack_ms\x18% \x01(\x04H\x01R\rbacklogPackMs\x88\x01\x01\x12#\n" +
+	"\vcpu_wait_us\x182 \x01(\rH\x02R\tcpuWaitUs\x88\x01\x01\x12*\n" +
+	"\x06relief\x183 \x01(\v2\x12.reweave.v1.ReliefR\x06relief\x12F\n" +
+	"\x0ehears_relieved\x184 \x03(\v2\x1f.reweave.control.v1.HeardReliefR\rhearsRelieved\x12\x1d\n" +
+	"\n" +
+	"finds_late\x185 \x03(\rR\tfindsLateB\x16\n" +
 	"\x14_backlog_afforded_msB\x12\n" +
-	"\x10_backlog_pack_ms\"J\n" +
+	"\x10_backlog_pack_msB\x0e\n" +
+	"\f_cpu_wait_us\"M\n" +
+	"\vHeardRelief\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12*\n" +
+	"\x06relief\x18\x02 \x01(\v2\x12.reweave.v1.ReliefR\x06relief\"J\n" +
 	"\x04Lead\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -1923,7 +2020,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_peer_proto_goTypes = []any{
 	(*Replica)(nil),                     // 0: reweave.control.v1.Replica
 	(*BlocksRequest)(nil),               // 1: reweave.control.v1.BlocksRequest
@@ -1941,110 +2038,115 @@ var file_peer_proto_goTypes = []any{
 	(*DayRequest)(nil),                  // 13: reweave.control.v1.DayRequest
 	(*Day)(nil),                         // 14: reweave.control.v1.Day
 	(*Beacon)(nil),                      // 15: reweave.control.v1.Beacon
-	(*Lead)(nil),                        // 16: reweave.control.v1.Lead
-	(*Candidates)(nil),                  // 17: reweave.control.v1.Candidates
-	(*Candidate)(nil),                   // 18: reweave.control.v1.Candidate
-	(*Resolution)(nil),                  // 19: reweave.control.v1.Resolution
-	(*Stray)(nil),                       // 20: reweave.control.v1.Stray
-	(*TypesRequest)(nil),                // 21: reweave.control.v1.TypesRequest
-	(*Origin)(nil),                      // 22: reweave.control.v1.Origin
-	(*Types)(nil),                       // 23: reweave.control.v1.Types
-	(*RelayStatusRequest)(nil),          // 24: reweave.control.v1.RelayStatusRequest
-	nil,                                 // 25: reweave.control.v1.DayList.AsOfUnixMsEntry
-	(*api.SessionInfo)(nil),             // 26: reweave.v1.SessionInfo
-	(*api.Reading)(nil),                 // 27: reweave.v1.Reading
-	(*api.MeterHistoryRequest)(nil),     // 28: reweave.v1.MeterHistoryRequest
-	(*api.Accounts)(nil),                // 29: reweave.v1.Accounts
-	(*api.StatusRequest)(nil),           // 30: reweave.v1.StatusRequest
-	(*api.GetTopologyRequest)(nil),      // 31: reweave.v1.GetTopologyRequest
-	(*api.CorrectReadingsRequest)(nil),  // 32: reweave.v1.CorrectReadingsRequest
-	(*api.ListMetersRequest)(nil),       // 33: reweave.v1.ListMetersRequest
-	(*api.ListKeptRequest)(nil),         // 34: reweave.v1.ListKeptRequest
-	(*api.Topology)(nil),                // 35: reweave.v1.Topology
-	(*api.AcceptLossRequest)(nil),       // 36: reweave.v1.AcceptLossRequest
-	(*api.VouchRequest)(nil),            // 37: reweave.v1.VouchRequest
-	(*api.DiscardSetAsideRequest)(nil),  // 38: reweave.v1.DiscardSetAsideRequest
-	(*api.GetTicketRequest)(nil),        // 39: reweave.v1.GetTicketRequest
-	(*UnexplainedQuery)(nil),            // 40: reweave.control.v1.UnexplainedQuery
-	(*SearchAgainRequest)(nil),          // 41: reweave.control.v1.SearchAgainRequest
-	(*api.NodeStatus)(nil),              // 42: reweave.v1.NodeStatus
-	(*api.Explanation)(nil),             // 43: reweave.v1.Explanation
-	(*api.MeterHistory)(nil),            // 44: reweave.v1.MeterHistory
-	(*api.Corrections)(nil),             // 45: reweave.v1.Corrections
-	(*api.MeterPage)(nil),               // 46: reweave.v1.MeterPage
-	(*api.KeptPage)(nil),                // 47: reweave.v1.KeptPage
-	(*api.AcceptLossResponse)(nil),      // 48: reweave.v1.AcceptLossResponse
-	(*api.VouchResponse)(nil),           // 49: reweave.v1.VouchResponse
-	(*api.DiscardSetAsideResponse)(nil), // 50: reweave.v1.DiscardSetAsideResponse
-	(*Ticket)(nil),                      // 51: reweave.control.v1.Ticket
-	(*UnexplainedPage)(nil),             // 52: reweave.control.v1.UnexplainedPage
-	(*SearchAgainReply)(nil),            // 53: reweave.control.v1.SearchAgainReply
+	(*HeardRelief)(nil),                 // 16: reweave.control.v1.HeardRelief
+	(*Lead)(nil),                        // 17: reweave.control.v1.Lead
+	(*Candidates)(nil),                  // 18: reweave.control.v1.Candidates
+	(*Candidate)(nil),                   // 19: reweave.control.v1.Candidate
+	(*Resolution)(nil),                  // 20: reweave.control.v1.Resolution
+	(*Stray)(nil),                       // 21: reweave.control.v1.Stray
+	(*TypesRequest)(nil),                // 22: reweave.control.v1.TypesRequest
+	(*Origin)(nil),                      // 23: reweave.control.v1.Origin
+	(*Types)(nil),                       // 24: reweave.control.v1.Types
+	(*RelayStatusRequest)(nil),          // 25: reweave.control.v1.RelayStatusRequest
+	nil,                                 // 26: reweave.control.v1.DayList.AsOfUnixMsEntry
+	(*api.SessionInfo)(nil),             // 27: reweave.v1.SessionInfo
+	(*api.Reading)(nil),                 // 28: reweave.v1.Reading
+	(*api.MeterHistoryRequest)(nil),     // 29: reweave.v1.MeterHistoryRequest
+	(*api.Accounts)(nil),                // 30: reweave.v1.Accounts
+	(*api.Relief)(nil),                  // 31: reweave.v1.Relief
+	(*api.StatusRequest)(nil),           // 32: reweave.v1.StatusRequest
+	(*api.GetTopologyRequest)(nil),      // 33: reweave.v1.GetTopologyRequest
+	(*api.CorrectReadingsRequest)(nil),  // 34: reweave.v1.CorrectReadingsRequest
+	(*api.ListMetersRequest)(nil),       // 35: reweave.v1.ListMetersRequest
+	(*api.ListKeptRequest)(nil),         // 36: reweave.v1.ListKeptRequest
+	(*api.Topology)(nil),                // 37: reweave.v1.Topology
+	(*api.AcceptLossRequest)(nil),       // 38: reweave.v1.AcceptLossRequest
+	(*api.VouchRequest)(nil),            // 39: reweave.v1.VouchRequest
+	(*api.DiscardSetAsideRequest)(nil),  // 40: reweave.v1.DiscardSetAsideRequest
+	(*api.GetTicketRequest)(nil),        // 41: reweave.v1.GetTicketRequest
+	(*UnexplainedQuery)(nil),            // 42: reweave.control.v1.UnexplainedQuery
+	(*SearchAgainRequest)(nil),          // 43: reweave.control.v1.SearchAgainRequest
+	(*api.NodeStatus)(nil),              // 44: reweave.v1.NodeStatus
+	(*api.Explanation)(nil),             // 45: reweave.v1.Explanation
+	(*api.MeterHistory)(nil),            // 46: reweave.v1.MeterHistory
+	(*api.Corrections)(nil),             // 47: reweave.v1.Corrections
+	(*api.MeterPage)(nil),               // 48: reweave.v1.MeterPage
+	(*api.KeptPage)(nil),                // 49: reweave.v1.KeptPage
+	(*api.AcceptLossResponse)(nil),      // 50: reweave.v1.AcceptLossResponse
+	(*api.VouchResponse)(nil),           // 51: reweave.v1.VouchResponse
+	(*api.DiscardSetAsideResponse)(nil), // 52: reweave.v1.DiscardSetAsideResponse
+	(*Ticket)(nil),                      // 53: reweave.control.v1.Ticket
+	(*UnexplainedPage)(nil),             // 54: reweave.control.v1.UnexplainedPage
+	(*SearchAgainReply)(nil),            // 55: reweave.control.v1.SearchAgainReply
 }
 var file_peer_proto_depIdxs = []int32{
 	0,  // 0: reweave.control.v1.BlocksRequest.replica:type_name -> reweave.control.v1.Replica
 	0,  // 1: reweave.control.v1.TombstonesRequest.replica:type_name -> reweave.control.v1.Replica
-	26, // 2: reweave.control.v1.TraceRequest.session:type_name -> reweave.v1.SessionInfo
-	27, // 3: reweave.control.v1.TraceRequest.neighbours:type_name -> reweave.v1.Reading
-	28, // 4: reweave.control.v1.HistoryRequest.of:type_name -> reweave.v1.MeterHistoryRequest
-	25, // 5: reweave.control.v1.DayList.as_of_unix_ms:type_name -> reweave.control.v1.DayList.AsOfUnixMsEntry
-	29, // 6: reweave.control.v1.Day.accounts:type_name -> reweave.v1.Accounts
-	16, // 7: reweave.control.v1.Beacon.leads:type_name -> reweave.control.v1.Lead
-	18, // 8: reweave.control.v1.Candidates.candidates:type_name -> reweave.control.v1.Candidate
-	22, // 9: reweave.control.v1.TypesRequest.origins:type_name -> reweave.control.v1.Origin
-	30, // 10: reweave.control.v1.RelayStatusRequest.request:type_name -> reweave.v1.StatusRequest
-	31, // 11: reweave.control.v1.Peer.GetTopology:input_type -> reweave.v1.GetTopologyRequest
-	30, // 12: reweave.control.v1.Peer.GetStatus:input_type -> reweave.v1.StatusRequest
-	24, // 13: reweave.control.v1.Peer.RelayStatus:input_type -> reweave.control.v1.RelayStatusRequest
-	8,  // 14: reweave.control.v1.Peer.Trace:input_type -> reweave.control.v1.TraceRequest
-	9,  // 15: reweave.control.v1.Peer.SearchHistory:input_type -> reweave.control.v1.HistoryRequest
-	32, // 16: reweave.control.v1.Peer.DecryptAgain:input_type -> reweave.v1.CorrectReadingsRequest
-	21, // 17: reweave.control.v1.Peer.GetTypes:input_type -> reweave.control.v1.TypesRequest
-	33, // 18: reweave.control.v1.Peer.ListSessions:input_type -> reweave.v1.ListMetersRequest
-	34, // 19: reweave.control.v1.Peer.ListKept:input_type -> reweave.v1.ListKeptRequest
-	10, // 20: reweave.control.v1.Peer.GetShardAccounts:input_type -> reweave.control.v1.ShardAccountsRequest
-	11, // 21: reweave.control.v1.Peer.ListDays:input_type -> reweave.control.v1.ListDaysRequest
-	13, // 22: reweave.control.v1.Peer.GetDay:input_type -> reweave.control.v1.DayRequest
-	35, // 23: reweave.control.v1.Peer.EnterHistory:input_type -> reweave.v1.Topology
-	36, // 24: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
-	37, // 25: reweave.control.v1.Peer.Vouch:input_type -> reweave.v1.VouchRequest
-	38, // 26: reweave.control.v1.Peer.DiscardSetAside:input_type -> reweave.v1.DiscardSetAsideRequest
-	39, // 27: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
-	39, // 28: reweave.control.v1.Peer.GetClocks:input_type -> reweave.v1.GetTicketRequest
-	5,  // 29: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
-	1,  // 30: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
-	40, // 31: reweave.control.v1.Peer.FindUnexplained:input_type -> reweave.control.v1.UnexplainedQuery
-	41, // 32: reweave.control.v1.Peer.SearchAgain:input_type -> reweave.control.v1.SearchAgainRequest
-	0,  // 33: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
-	2,  // 34: reweave.control.v1.Peer.GetTombstones:input_type -> reweave.control.v1.TombstonesRequest
-	35, // 35: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
-	42, // 36: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
-	42, // 37: reweave.control.v1.Peer.RelayStatus:output_type -> reweave.v1.NodeStatus
-	43, // 38: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
-	44, // 39: reweave.control.v1.Peer.SearchHistory:output_type -> reweave.v1.MeterHistory
-	45, // 40: reweave.control.v1.Peer.DecryptAgain:output_type -> reweave.v1.Corrections
-	23, // 41: reweave.control.v1.Peer.GetTypes:output_type -> reweave.control.v1.Types
-	46, // 42: reweave.control.v1.Peer.ListSessions:output_type -> reweave.v1.MeterPage
-	47, // 43: reweave.control.v1.Peer.ListKept:output_type -> reweave.v1.KeptPage
-	29, // 44: reweave.control.v1.Peer.GetShardAccounts:output_type -> reweave.v1.Accounts
-	12, // 45: reweave.control.v1.Peer.ListDays:output_type -> reweave.control.v1.DayList
-	14, // 46: reweave.control.v1.Peer.GetDay:output_type -> reweave.control.v1.Day
-	48, // 47: reweave.control.v1.Peer.EnterHistory:output_type -> reweave.v1.AcceptLossResponse
-	48, // 48: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
-	49, // 49: reweave.control.v1.Peer.Vouch:output_type -> reweave.v1.VouchResponse
-	50, // 50: reweave.control.v1.Peer.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
-	7,  // 51: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
-	51, // 52: reweave.control.v1.Peer.GetClocks:output_type -> reweave.control.v1.Ticket
-	6,  // 53: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
-	3,  // 54: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
-	52, // 55: reweave.control.v1.Peer.FindUnexplained:output_type -> reweave.control.v1.UnexplainedPage
-	53, // 56: reweave.control.v1.Peer.SearchAgain:output_type -> reweave.control.v1.SearchAgainReply
-	4,  // 57: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
-	3,  // 58: reweave.control.v1.Peer.GetTombstones:output_type -> reweave.control.v1.Blocks
-	35, // [35:59] is the sub-list for method output_type
-	11, // [11:35] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	27, // 2: reweave.control.v1.TraceRequest.session:type_name -> reweave.v1.SessionInfo
+	28, // 3: reweave.control.v1.TraceRequest.neighbours:type_name -> reweave.v1.Reading
+	29, // 4: reweave.control.v1.HistoryRequest.of:type_name -> reweave.v1.MeterHistoryRequest
+	26, // 5: reweave.control.v1.DayList.as_of_unix_ms:type_name -> reweave.control.v1.DayList.AsOfUnixMsEntry
+	30, // 6: reweave.control.v1.Day.accounts:type_name -> reweave.v1.Accounts
+	17, // 7: reweave.control.v1.Beacon.leads:type_name -> reweave.control.v1.Lead
+	31, // 8: reweave.control.v1.Beacon.relief:type_name -> reweave.v1.Relief
+	16, // 9: reweave.control.v1.Beacon.hears_relieved:type_name -> reweave.control.v1.HeardRelief
+	31, // 10: reweave.control.v1.HeardRelief.relief:type_name -> reweave.v1.Relief
+	19, // 11: reweave.control.v1.Candidates.candidates:type_name -> reweave.control.v1.Candidate
+	23, // 12: reweave.control.v1.TypesRequest.origins:type_name -> reweave.control.v1.Origin
+	32, // 13: reweave.control.v1.RelayStatusRequest.request:type_name -> reweave.v1.StatusRequest
+	33, // 14: reweave.control.v1.Peer.GetTopology:input_type -> reweave.v1.GetTopologyRequest
+	32, // 15: reweave.control.v1.Peer.GetStatus:input_type -> reweave.v1.StatusRequest
+	25, // 16: reweave.control.v1.Peer.RelayStatus:input_type -> reweave.control.v1.RelayStatusRequest
+	8,  // 17: reweave.control.v1.Peer.Trace:input_type -> reweave.control.v1.TraceRequest
+	9,  // 18: reweave.control.v1.Peer.SearchHistory:input_type -> reweave.control.v1.HistoryRequest
+	34, // 19: reweave.control.v1.Peer.DecryptAgain:input_type -> reweave.v1.CorrectReadingsRequest
+	22, // 20: reweave.control.v1.Peer.GetTypes:input_type -> reweave.control.v1.TypesRequest
+	35, // 21: reweave.control.v1.Peer.ListSessions:input_type -> reweave.v1.ListMetersRequest
+	36, // 22: reweave.control.v1.Peer.ListKept:input_type -> reweave.v1.ListKeptRequest
+	10, // 23: reweave.control.v1.Peer.GetShardAccounts:input_type -> reweave.control.v1.ShardAccountsRequest
+	11, // 24: reweave.control.v1.Peer.ListDays:input_type -> reweave.control.v1.ListDaysRequest
+	13, // 25: reweave.control.v1.Peer.GetDay:input_type -> reweave.control.v1.DayRequest
+	37, // 26: reweave.control.v1.Peer.EnterHistory:input_type -> reweave.v1.Topology
+	38, // 27: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
+	39, // 28: reweave.control.v1.Peer.Vouch:input_type -> reweave.v1.VouchRequest
+	40, // 29: reweave.control.v1.Peer.DiscardSetAside:input_type -> reweave.v1.DiscardSetAsideRequest
+	41, // 30: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
+	41, // 31: reweave.control.v1.Peer.GetClocks:input_type -> reweave.v1.GetTicketRequest
+	5,  // 32: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
+	1,  // 33: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
+	42, // 34: reweave.control.v1.Peer.FindUnexplained:input_type -> reweave.control.v1.UnexplainedQuery
+	43, // 35: reweave.control.v1.Peer.SearchAgain:input_type -> reweave.control.v1.SearchAgainRequest
+	0,  // 36: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
+	2,  // 37: reweave.control.v1.Peer.GetTombstones:input_type -> reweave.control.v1.TombstonesRequest
+	37, // 38: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
+	44, // 39: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
+	44, // 40: reweave.control.v1.Peer.RelayStatus:output_type -> reweave.v1.NodeStatus
+	45, // 41: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
+	46, // 42: reweave.control.v1.Peer.SearchHistory:output_type -> reweave.v1.MeterHistory
+	47, // 43: reweave.control.v1.Peer.DecryptAgain:output_type -> reweave.v1.Corrections
+	24, // 44: reweave.control.v1.Peer.GetTypes:output_type -> reweave.control.v1.Types
+	48, // 45: reweave.control.v1.Peer.ListSessions:output_type -> reweave.v1.MeterPage
+	49, // 46: reweave.control.v1.Peer.ListKept:output_type -> reweave.v1.KeptPage
+	30, // 47: reweave.control.v1.Peer.GetShardAccounts:output_type -> reweave.v1.Accounts
+	12, // 48: reweave.control.v1.Peer.ListDays:output_type -> reweave.control.v1.DayList
+	14, // 49: reweave.control.v1.Peer.GetDay:output_type -> reweave.control.v1.Day
+	50, // 50: reweave.control.v1.Peer.EnterHistory:output_type -> reweave.v1.AcceptLossResponse
+	50, // 51: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
+	51, // 52: reweave.control.v1.Peer.Vouch:output_type -> reweave.v1.VouchResponse
+	52, // 53: reweave.control.v1.Peer.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
+	7,  // 54: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
+	53, // 55: reweave.control.v1.Peer.GetClocks:output_type -> reweave.control.v1.Ticket
+	6,  // 56: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
+	3,  // 57: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
+	54, // 58: reweave.control.v1.Peer.FindUnexplained:output_type -> reweave.control.v1.UnexplainedPage
+	55, // 59: reweave.control.v1.Peer.SearchAgain:output_type -> reweave.control.v1.SearchAgainReply
+	4,  // 60: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
+	3,  // 61: reweave.control.v1.Peer.GetTombstones:output_type -> reweave.control.v1.Blocks
+	38, // [38:62] is the sub-list for method output_type
+	14, // [14:38] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2061,7 +2163,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

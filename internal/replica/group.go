@@ -138,6 +138,10 @@ func (g *Group) Status() Status {
 		s.Leader, s.Outgoing, s.Leading, s.Current, s.Informed, s.Ready = 0, 0, false, false, false, false
 		s.Waiting = "blocked: this replica has done nothing for over a second, as when its disk takes no writes"
 	}
+	// A starved replica is the last to learn that it no longer leads.
+	if h := g.host; h.isStarved(h.cfg.ID) && slices.ContainsFunc(s.Voters, func(id NodeID) bool { return !h.isStarved(id) && !(world{g}).Lost(id) }) {
+		s.Outpaced = true
+	}
 	return s
 }
 
@@ -215,6 +219,7 @@ func (g *Group) begin(stored consensus.Stored, p consensus.Point) {
 		Loading: true, // so that nothing is applied before the machine can reach the core
 	}
 	opts.GivesUp, opts.RoundTrip = g.host.cfg.GivesUp, g.host.cfg.RoundTrip
+	opts.Starved = g.host.isStarved
 	if taken := g.host.cfg.TakenEra; taken != nil {
 		opts.TakenEra = func(empty bool) uint64 { return taken(g.id, empty) }
 	}
@@ -259,6 +264,7 @@ func (g *Group) turn(letters []letter, jobs []func()) {
 	g.core.Bequeath(NodeID(g.heir.Load()))
 	g.core.Fourth(g.host.cfg.Fourth != nil && g.host.cfg.Fourth())
 	g.core.Shed(g.host.shedding.Load())
+	g.core.Relieve(g.host.relieved.Load())
 	g.core.Durable(consensus.Position(g.host.log.Durable()))
 	for i := range letters {
 		g.core.Full(g.host.fullSince.Load() != 0)

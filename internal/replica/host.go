@@ -84,6 +84,8 @@ func (h *Host) Short(on bool) { h.short.Store(on) }
 // Health describes the log and the disk under a Host.
 type Health struct {
 	wal.Stats
+	// TurnWait is how long the groups' work waits for a core.
+	TurnWait time.Duration
 	// These count since Open.
 	Checkpoints, SnapshotsReceived uint64
 }
@@ -110,6 +112,8 @@ type Host struct {
 	// groups is replaced, never changed, so that Deliver takes no lock.
 	groups    atomic.Pointer[groupSet]
 	shedding  atomic.Bool
+	relieved  atomic.Bool
+	starved   atomic.Pointer[[]NodeID]
 	slow      atomic.Bool   // the disk, as of the last tick
 	fullSince atomic.Uint64 // the log's head when the disk became full, or 0
 	short     atomic.Bool
@@ -329,6 +333,18 @@ func (h *Host) Shed(on bool) {
 	}
 }
 
+// Relieve says whether this node is slow. Its followers then serve no readers, and a leader does not wait for a good moment
+// to make way for the preferred one. Followers replace a leader on a node that is starved. That may be this one.
+func (h *Host) Relieve(on bool, starved []NodeID) {
+	h.relieved.Store(on)
+	h.starved.Store(&starved)
+}
+
+func (h *Host) isStarved(peer NodeID) bool {
+	starved := h.starved.Load()
+	return starved != nil && slices.Contains(*starved, peer)
+}
+
 // Full says whether the disk's remaining room should be spared. Replicas then take no
 // entries or snapshots while their groups can do without them, and make checkpoints.
 func (h *Host) Full(on bool) {
@@ -342,7 +358,7 @@ func (h *Host) Full(on bool) {
 
 // Health describes the log and the disk at this moment.
 func (h *Host) Health() Health {
-	return Health{Stats: h.log.Stats(), Checkpoints: h.checkpoints.Load(), SnapshotsReceived: h.snapshotsReceived.Load()}
+	return Health{Stats: h.log.Stats(), TurnWait: h.scheduler.wait(), Checkpoints: h.checkpoints.Load(), SnapshotsReceived: h.snapshotsReceived.Load()}
 }
 
 // Gate is for the machines' own writes to the disk that holds the log.

@@ -17,6 +17,8 @@ const (
 	flushAfter = 2 * time.Millisecond
 	// stuckAfter is how long no turn may begin, once every core has a worker, before those count as blocked.
 	stuckAfter = timing.Tick
+	// waitedOver is the number of turns that the wait is averaged over.
+	waitedOver = 16
 )
 
 // scheduler gives groups their turns. Work comes for many groups at once, and waking a
@@ -42,6 +44,8 @@ type scheduler struct {
 	working int
 	// While every core has a worker, the next is due at stuckAt.
 	stuckAt time.Duration
+	// waited is how long the last turns waited for a worker, as a moving average.
+	waited  time.Duration
 	closed  bool
 	workers *loop.Group
 }
@@ -61,6 +65,8 @@ type slot struct {
 	// These are guarded by the scheduler's mu.
 	due  bool // it was woken after its last turn began
 	away bool // in a turn, or not to be given one
+	// queuedAt is when it began to wait for a worker.
+	queuedAt time.Duration
 }
 
 // slot returns a place that gets no turn until open.
@@ -84,6 +90,7 @@ func (s *slot) back() {
 // queue needs mu.
 func (c *scheduler) queue(s *slot) {
 	at := len(c.waiting)
+	s.queuedAt = c.process.Now()
 	if s.urgent.Load() {
 		at = c.next + c.ahead
 		c.ahead++
@@ -133,7 +140,8 @@ func (c *scheduler) round(bell chan struct{}) (listed bool) {
 	c.mu.Lock()
 	c.coming, c.helpAt, c.working = false, flushed+helpAfter, c.working+1
 	for s := c.take(); s != nil; s = c.take() {
-		c.stuckAt = c.process.Now() + stuckAfter
+		now := c.process.Now()
+		c.stuckAt, c.waited = now+stuckAfter, c.waited+(now-s.queuedAt-c.waited)/waitedOver
 		c.summon()
 		c.mu.Unlock()
 		more := s.turn()
@@ -167,6 +175,16 @@ func (c *scheduler) take() *slot {
 	}
 	s.due, s.away = false, true
 	return s
+}
+
+// wait returns how long a turn waits for a worker.
+func (c *scheduler) wait() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.next < len(c.waiting) {
+		return max(c.waited, c.process.Now()-c.waiting[c.next].queuedAt)
+	}
+	return c.waited
 }
 
 // close ends the workers, once every slot has had its last turn.

@@ -14,13 +14,16 @@ import (
 
 // Observations are what a node sees at one moment.
 type Observations struct {
+	ID       uint32
 	State    api.NodeState // its own, in the topology
 	Stopping bool
 	// Held is how long the process has just been held up, by a pause or for want of CPU.
 	Held time.Duration
-	// Busy says that it has about as many reports as it can take.
-	Busy     bool
+	// Queued is the longest that its leaders, its followers or its search have been waiting for a core.
+	Queued   time.Duration
 	Stations int
+	// Weighed says that every node shares the leaders out by weight, so that this one may give up a part of them.
+	Weighed bool
 
 	// Of Shards, Unreachable have no leader that answers.
 	Shards, Unreachable uint32
@@ -32,7 +35,7 @@ type Observations struct {
 	Disk Disk
 	// Peers are all the other nodes of the topology, but the removed ones.
 	Peers []uint32
-	// Alive has the last beacon of each peer that answers, and RoundTrips each that ever has.
+	// Alive has the last beacon of each peer that answers, and RoundTrips each that ever has. Each beacon that comes is a new object.
 	Alive      map[uint32]*control.Beacon
 	RoundTrips map[uint32]time.Duration
 }
@@ -51,11 +54,10 @@ type Assessment struct {
 	// Unfit is the cause for which it should lead nothing, if any. Shed says that it should hand over.
 	Unfit string
 	Shed  bool
-	// Far says that its network is much slower than its peers'.
-	Far bool
-	// Fsync and RoundTrip are for its beacon.
-	Fsync, RoundTrip time.Duration
-	// LeastRoundTrip is the network's own share of that, with no wait in any queue.
+	// Wait is a mean over the last few looks, and Relief what it leaves to the others because of that.
+	Wait   Wait
+	Relief Relief
+	// LeastRoundTrip is the network's own, with no wait in any queue.
 	LeastRoundTrip time.Duration
 	Peers          map[uint32]Peer
 	// Lost lists the peers that stations should hear are lost.
@@ -73,9 +75,9 @@ type Judge struct {
 	holdings       holdings
 	muster         muster
 	door           door
-	disk           slowness
 	full           time.Duration // for how long its disk still counts as full
-	distance       distance
+	meter          meter
+	pace           pace
 	crowding       crowding
 	peers          map[uint32]Peer
 }
@@ -88,11 +90,11 @@ func (j *Judge) Assess(o *Observations, now time.Duration) *Assessment {
 	ready := j.ready.judge(o.replicasReady(), o.Unreachable == 0, passed)
 	j.started = j.started || ready
 	serving := j.serving.judge(j.holdings.judge(o), j.started && o.reachesEnough(), passed)
-	j.peers = judgePeers(j.peers, o, passed)
+	wait := j.meter.measure(o)
+	j.peers = judgePeers(j.peers, o, j.meter.mean, passed)
+	j.pace.judge(o, wait, j.meter.mean, timing.Watch+o.Held, j.started)
 
-	a := &Assessment{Started: j.started, Peers: j.peers, Lost: lostPeers(o), Fsync: o.Disk.latency()}
-	a.RoundTrip = j.distance.judge(o.RoundTrips, o.Held, o.Alive)
-	a.Far, a.LeastRoundTrip = j.distance.far(), slices.Min(j.distance.recent[:])
+	a := &Assessment{Started: j.started, Peers: j.peers, Lost: lostPeers(o, j.peers), Wait: j.meter.mean, Relief: j.pace.Relief, LeastRoundTrip: slices.Min(j.meter.trips[:])}
 	a.Door, a.Mustering = j.door.judge(o, passed), j.muster.judge(o, passed)
 	if a.Mustering {
 		a.Door = Shut
@@ -104,17 +106,15 @@ func (j *Judge) Assess(o *Observations, now time.Duration) *Assessment {
 	if o.Disk.Full {
 		j.full = fullRemembered
 	}
-	switch slow := j.disk.judge(o, passed); {
+	switch {
 	case o.Stopping:
 		a.Unfit = "stopping"
 	case !j.started:
 		a.Unfit = "starting"
 	case j.full > 0:
 		a.Unfit = "full disk"
-	case slow:
-		a.Unfit = "slow or failing disk"
-	case a.Far:
-		a.Unfit = "slow network"
+	case a.Relief.Weight() == 0:
+		a.Unfit = "slow"
 	}
 	// A node that is starting may have to lead, to bring the others back. But one that takes long over
 	// it is still replaying, with no CPU or disk to spare for the groups that it won early.

@@ -109,10 +109,12 @@ func TestOnlyALastingSlownessShedsLeaders(t *testing.T) {
 		{time.Second / 3, time.Minute, true, false}, {2 * time.Second, 3 * time.Second, true, true},
 	} {
 		r, shed := newRig(), false
-		r.Busy, r.Alive = c.busy, map[uint32]*control.Beacon{2: {FsyncUs: 2000}}
+		if r.Alive = map[uint32]*control.Beacon{2: {FsyncUs: 2000}}; c.busy {
+			r.Alive[2].CpuWaitUs = new(uint32(500_000))
+		}
 		for range 5 {
 			r.Disk.Fsync = 0
-			r.look()
+			r.after(c.slowFor)
 			r.Disk.Fsync = c.fsync
 			for range c.slowFor / timing.Watch {
 				shed = r.look().Shed || shed
@@ -186,23 +188,11 @@ func TestACrowdedNodeSendsAwayAFewStationsAtATime(t *testing.T) {
 	}
 }
 
-func TestSyncsThatWaitForACoreAreNoSlowDisk(t *testing.T) {
-	r := newRig()
-	r.Disk.Fsync, r.Held, r.Alive = time.Second/3, time.Second/10, map[uint32]*control.Beacon{2: {FsyncUs: 2000}}
-	if r.after(10 * time.Second).Shed {
-		t.Error("a starved node gives its groups to the others")
-	}
-	r.Held = time.Second / 50
-	if !r.after(3 * time.Second).Shed {
-		t.Error("a little lateness excuses a slow disk")
-	}
-}
-
 func TestASlowDiskIsNotExcusedByTheLoadThatItCauses(t *testing.T) {
 	r := newRig()
 	r.Disk.Fsync, r.Alive = time.Second/3, map[uint32]*control.Beacon{2: {FsyncUs: 2000}}
 	r.after(3 * time.Second)
-	r.Busy = true
+	r.Alive[2].CpuWaitUs = new(uint32(300_000))
 	if !r.after(time.Minute).Shed {
 		t.Error("it takes its groups back")
 	}

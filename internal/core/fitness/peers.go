@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/timing"
 )
@@ -20,7 +21,11 @@ type Peer struct {
 	// Estranged is for how long it has been Missing, or Silent while no node hears all the others.
 	// Commands take no detour, so only giving it up lets them reach every leader again.
 	Estranged time.Duration
+	// Relief is the last that it was heard to take, or all while it is Overruled: while the others find it late.
+	Relief    Relief
+	Overruled bool
 	healthy   time.Duration
+	witness   witness
 }
 
 // Lost reports whether the peer has been silent for so long that its claims are void.
@@ -29,7 +34,7 @@ func (p Peer) Lost() bool { return p.Silent >= timing.PeerUnfit }
 // FailingOver reports whether some peer has just fallen silent, so that its groups and stations are still finding other nodes.
 func (a *Assessment) FailingOver() bool {
 	for _, p := range a.Peers {
-		if p.Silent > 0 && !p.Lost() {
+		if p.Silent > 0 && !p.Lost() && p.Relief.Weight() > 0 {
 			return true
 		}
 	}
@@ -37,27 +42,34 @@ func (a *Assessment) FailingOver() bool {
 }
 
 // judgePeers returns a new map, so that an Assessment never changes.
-func judgePeers(was map[uint32]Peer, o *Observations, passed time.Duration) map[uint32]Peer {
+func judgePeers(was map[uint32]Peer, o *Observations, own Wait, passed time.Duration) map[uint32]Peer {
 	peers := make(map[uint32]Peer, len(o.Peers))
 	for _, id := range o.Peers {
 		p := was[id]
 		beacon := o.Alive[id]
 		heard, fit := beacon != nil, !beacon.GetUnfit()
 		if p.Silent += passed; heard {
-			p.Silent, p.Estranged = 0, 0
+			p.Silent, p.Estranged, p.Relief = 0, 0, ReliefOf(beacon.Relief)
 		} else {
 			var wayRound bool
 			heard, fit, wayRound = hearsay(id, o.Alive)
+			if heard {
+				p.Relief = reliefByHearsay(id, o.Alive)
+			}
 			if p.Estranged += passed; wayRound {
 				p.Estranged = 0
 			}
+		}
+		p.witness.look(beacon, o.RoundTrips[id], own, passed)
+		if p.Overruled = foundLate(id, o.Alive, int(min(p.witness.left, 1))); p.Overruled && p.Relief.Weight() > 0 {
+			p.Relief, p.Fit, fit = Relief{allSteps, api.Resource_RESOURCE_CPU}, false, false
 		}
 		switch {
 		case !heard:
 			p.healthy, p.Missing = 0, p.Missing+passed
 			p.Fit = p.Fit && p.Missing < timing.PeerUnfit
 		case !fit:
-			p = Peer{Silent: p.Silent, Estranged: p.Estranged}
+			p.Fit, p.Missing, p.healthy = false, 0, 0
 		default:
 			p.healthy, p.Missing = p.healthy+passed, 0
 			p.Fit = p.Fit || p.healthy >= timing.PeerFit
@@ -86,6 +98,17 @@ func hearsay(id uint32, alive map[uint32]*control.Beacon) (heard, fit, wayRound 
 	return heard, findUnfit == 0, heard && wayRound
 }
 
+func reliefByHearsay(id uint32, alive map[uint32]*control.Beacon) (most Relief) {
+	for _, witness := range slices.Sorted(maps.Keys(alive)) {
+		for _, heard := range alive[witness].HearsRelieved {
+			if heard.Node == id && heard.Relief.GetSteps() > most.Steps {
+				most = ReliefOf(heard.Relief)
+			}
+		}
+	}
+	return most
+}
+
 func hearsAll(witness uint32, alive map[uint32]*control.Beacon) bool {
 	for id := range alive {
 		if id != witness && !Hears(alive[witness], id) {
@@ -101,23 +124,26 @@ func Hears(b *control.Beacon, id uint32) bool {
 }
 
 // Heard is for a beacon. It has only what this node hears itself, so that no rumour keeps itself alive.
-func Heard(alive map[uint32]*control.Beacon) (fit, unfit []uint32) {
+func Heard(alive map[uint32]*control.Beacon) (fit, unfit []uint32, relieved []*control.HeardRelief) {
 	for _, id := range slices.Sorted(maps.Keys(alive)) {
+		if relief := alive[id].Relief; relief != nil {
+			relieved = append(relieved, &control.HeardRelief{Node: id, Relief: relief})
+		}
 		if alive[id].Unfit {
 			unfit = append(unfit, id)
 		} else {
 			fit = append(fit, id)
 		}
 	}
-	return fit, unfit
+	return fit, unfit, relieved
 }
 
 // CutOff reports whether the peer is up, and only this node does not hear it.
 func (p Peer) CutOff() bool { return p.Silent > 0 && p.Missing == 0 }
 
 // lostPeers names none if this node hears only a minority, since the fault is then more likely its own.
-func lostPeers(o *Observations) []uint32 {
-	lost := slices.DeleteFunc(slices.Clone(o.Peers), func(peer uint32) bool { return o.Alive[peer] != nil })
+func lostPeers(o *Observations, peers map[uint32]Peer) []uint32 {
+	lost := slices.DeleteFunc(slices.Clone(o.Peers), func(peer uint32) bool { return o.Alive[peer] != nil && !peers[peer].Overruled })
 	if 2*len(lost) > len(o.Peers) {
 		return nil
 	}

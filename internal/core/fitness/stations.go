@@ -111,13 +111,13 @@ type crowding struct {
 // servers may be unable to reach that one, so the waits double while it gains none.
 func (j *Judge) excessStations(o *Observations, passed time.Duration) int {
 	const patience, step, longest = 3 * time.Second, 500 * time.Millisecond, time.Hour
-	if j.distance.far() {
+	if j.pace.Aside() {
 		return o.Stations // the door stays open, for a station that can reach no other node
 	}
 	c := &j.crowding
 	all, open := o.Stations, 1
-	for _, peer := range o.Alive {
-		if peer.Open {
+	for id, peer := range o.Alive {
+		if peer.Open && !j.peers[id].Overruled {
 			if peer.Unfit {
 				*c = crowding{}
 			}
@@ -125,8 +125,8 @@ func (j *Judge) excessStations(o *Observations, passed time.Duration) int {
 		}
 	}
 	share, lacking := all/open, 0
-	for _, peer := range o.Alive {
-		if peer.Open {
+	for id, peer := range o.Alive {
+		if peer.Open && !j.peers[id].Overruled {
 			lacking += max(share-int(peer.Stations), 0)
 		}
 	}

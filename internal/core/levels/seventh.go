@@ -6,4 +6,6 @@ const (
 	StampedRemovals Rule = Seventh
 	// RoomForLookalikes keeps a frame whose range has had its share, if it has a form that the fleet sends.
 	RoomForLookalikes Rule = Seventh
+	// WeighedWork lets a slow node give up a part of its leaders, and its part of the search.
+	WeighedWork Rule = Seventh
 )

@@ -79,8 +79,7 @@ const (
 // A slow disk. Each step up from DiskSlow to DiskStalled costs more.
 const (
 	// DiskSlow is the sync time at which a node hands over its shards, if its peers are far quicker.
-	DiskSlow       = 100 * time.Millisecond
-	DiskSlowIfBusy = time.Second
+	DiskSlow = Late / 2
 	// DiskStretched is that at which its log spends fewer syncs.
 	DiskStretched = 150 * time.Millisecond
 	// LogFirst is the age of the log's oldest unsynced record at which its other writes wait.
@@ -110,6 +109,8 @@ const (
 const (
 	// Watch is how often it judges, and sends its beacon.
 	Watch = 100 * time.Millisecond
+	// Late is the wait at which it gives up work, if its peers' is far shorter.
+	Late = 200 * time.Millisecond
 	// Leave and Shut are how long it may be stranded before it asks its stations to move, and refuses them.
 	Leave = 600 * time.Millisecond
 	Shut  = 1200 * time.Millisecond

@@ -28,7 +28,7 @@ func TestOrder(t *testing.T) {
 		{DiskStretched, DiskLagging, "a log is known to be slow before its groups plan round it"},
 		{DiskLagging, LogFirst, "a slow disk's other writes wait only if its log is far behind"},
 		{LogFirst, DiskStalled, "and before the log counts as stalled"},
-		{DiskSlowIfBusy, DiskStalled, "even a busy node hands over before its disk counts as stalled"},
+		{2 * Late, Queue, "a slow node gives up work before it refuses reports"},
 		{HoldAtMost + failover, Hush, "a slow disk is left to the log until the verdicts of a failover are out"},
 		{Replay + HoldAtMost, Deadline, "a verdict is in time when a slow disk's log is replayed first"},
 		{ReadLog + Replay + failover, Deadline, "and when the other nodes replay only once it has been read"},

@@ -6,19 +6,30 @@ import (
 	"fernmoor.example/reweave/api"
 )
 
-// Leaders returns the node that should lead each group, by group number; 0 where no holder is alive.
-//
-// Live shards' leaders are as even over the live nodes as the placement allows. With
-// every node alive each group's first node leads, and the search starts from
-// there, so a death moves little more than the dead node's own leaderships.
+// Leaders is WeighedLeaders for nodes that are all alike.
 func Leaders(t *api.Topology, alive func(node uint32) bool) []uint32 {
-	living, fit := map[uint32]bool{}, map[uint32]bool{}
+	return WeighedLeaders(t, func(node uint32) int {
+		if alive(node) {
+			return 1
+		}
+		return 0
+	})
+}
+
+// WeighedLeaders returns the node that should lead each group, by group number; 0 where no holder has any weight.
+//
+// Live shards' leaders are in proportion to the weights, as nearly as the placement allows. With
+// equal weights each group's first node leads, and the search starts from
+// there, so a death moves little more than the dead node's own leaderships.
+func WeighedLeaders(t *api.Topology, weigh func(node uint32) int) []uint32 {
+	living, fit, weight := map[uint32]bool{}, map[uint32]bool{}, map[uint32]int{}
 	for _, n := range t.Nodes {
-		living[n.Id] = n.State != removed && alive(n.Id)
+		weight[n.Id] = weigh(n.Id)
+		living[n.Id] = n.State != removed && weight[n.Id] > 0
 		fit[n.Id] = living[n.Id] && n.State == active
 	}
 	groups := Groups(t)
-	e := election{leaders: make([]uint32, len(groups)), load: map[uint32]int{}}
+	e := election{leaders: make([]uint32, len(groups)), load: map[uint32]int{}, weight: weight}
 	for _, group := range groups {
 		able := slices.DeleteFunc(slices.Clone(group.Nodes), func(n uint32) bool { return !fit[n] })
 		if len(able) == 0 {
@@ -57,6 +68,12 @@ type election struct {
 	usual   []uint32
 	leaders []uint32
 	load    map[uint32]int
+	weight  map[uint32]int
+}
+
+// gains reports whether a leadership's move lowers the sum of load² / weight. Between equals, that takes a difference of two.
+func (e *election) gains(from, to uint32) bool {
+	return (2*e.load[to]+1)*e.weight[from] < (2*e.load[from]-1)*e.weight[to]
 }
 
 func (e *election) appoint(g int, node uint32) {
@@ -66,7 +83,7 @@ func (e *election) appoint(g int, node uint32) {
 }
 
 // relieve passes one leadership from a node, along a chain of handovers if need
-// be, to a node with at least two fewer. It takes the chain that replaces the
+// be, to a node that has fewer for its weight. It takes the chain that replaces the
 // fewest usual leaders. When no node can be relieved, the balance is the best
 // possible (the augmenting-path condition for semi-matchings).
 func (e *election) relieve(from uint32) bool {
@@ -93,7 +110,7 @@ func (e *election) relieve(from uint32) bool {
 	var to uint32
 	rank := func(n uint32) []int { return []int{reached[n].cost, e.load[n], int(n)} }
 	for node := range reached {
-		if e.load[node]+2 <= e.load[from] && (to == 0 || slices.Compare(rank(node), rank(to)) < 0) {
+		if e.gains(from, node) && (to == 0 || slices.Compare(rank(node), rank(to)) < 0) {
 			to = node
 		}
 	}

@@ -143,6 +143,8 @@ type Options struct {
 	Fork func(lineage uint64) []byte
 	// RoundTrip, if set, says how long a message to a peer and its answer take just now, with their waits in queues.
 	RoundTrip func(NodeID) time.Duration
+	// Starved, if set, says whether a node lacks the CPU to lead.
+	Starved func(NodeID) bool
 	// Explain, if set, is told why the replica asks for votes in a term, or gives one up.
 	Explain func(term uint64, cause Cause)
 }
@@ -185,6 +187,7 @@ type Core struct {
 	preferred NodeID
 	heir      NodeID
 	shedding  bool
+	relieved  bool
 	slow      bool
 	full      bool
 	overgrown bool
@@ -414,6 +417,9 @@ func (c *Core) Shed(on bool) {
 	c.review = c.review || on != c.shedding
 	c.shedding = on
 }
+
+// Relieve says whether this replica's node is slow, and leaves a part of its work to the others.
+func (c *Core) Relieve(on bool) { c.relieved = on }
 
 // Halt makes the core ignore everything from now on.
 func (c *Core) Halt() {

@@ -226,7 +226,7 @@ func (c *Core) settled() bool {
 func (c *Core) betterLeader() NodeID {
 	wanted := c.view().Wanted()
 	leave := c.shedding || c.stalled() || !slices.Contains(wanted, c.opts.ID)
-	if !leave && (c.preferred == 0 || c.preferred == c.opts.ID || !c.settled()) ||
+	if !leave && (c.preferred == 0 || c.preferred == c.opts.ID || !c.relieved && !c.settled()) ||
 		c.now < c.nextHandover || !c.members.Elects(c.present) || c.forbearing() {
 		return 0
 	}
@@ -266,7 +266,7 @@ func (c *Core) reluctantLeader(wanted []NodeID) NodeID {
 func (c *Core) beginHandover(to NodeID) {
 	if to != 0 {
 		c.successor, c.handoverEnds = to, c.now+handoverTimeout
-		if !c.shedding && c.members.Elects(c.brisk) {
+		if !c.shedding && !c.relieved && c.members.Elects(c.brisk) {
 			c.handoverEnds += c.commitTakes()
 		}
 		c.handOver()
@@ -291,7 +291,7 @@ func (c *Core) handOver() {
 		c.restartRaft()
 		c.quietUntil, c.cause = c.now+leaseFor, memberRestarted
 		c.step(to, &Message{Kind: TimeoutNow, Term: c.Term})
-	case to != c.opts.ID && (done && c.progress(to).Match == last || late && c.shedding && c.working(to)):
+	case to != c.opts.ID && (done && c.progress(to).Match == last || late && (c.shedding || c.relieved) && c.working(to)):
 		// One that must go does not wait out a slow link: what it has sent arrives first.
 		c.stir().Tick() // the successor learns of the last commit
 		c.drain()

@@ -106,12 +106,12 @@ func (c *Core) waitingForLog() string {
 	return ""
 }
 
-// outpaced says whether this replica is a second behind a sound leader, or on a disk so slow that it may be at any moment.
+// outpaced says whether this replica is a second behind a sound leader, or on a node so slow that it may be at any moment.
 func (c *Core) outpaced() bool {
 	if c.role != raft.StateFollower || c.leader == 0 || c.peer(c.leader).flags&flagShedding != 0 {
 		return false
 	}
-	return c.slow && c.shedding || c.applied.Index < c.owed && c.now-c.owedAt > second
+	return c.relieved || c.slow && c.shedding || c.applied.Index < c.owed && c.now-c.owedAt > second
 }
 
 // farBehind is how many committed entries a Current follower may lack.

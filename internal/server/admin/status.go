@@ -158,7 +158,7 @@ func (n *Node) addDetail(s *api.NodeStatus) {
 
 // notices are the alerts about what harms nothing yet.
 func (n *Node) notices() (alerts []string) {
-	if n.Assessment().Far {
+	if relief := n.Assessment().Relief; relief.Aside() && relief.Cause == api.Resource_RESOURCE_LINK {
 		alerts = append(alerts, "Its network is much slower than the other nodes', so they have taken its shards and stations. "+
 			"It takes them back when its round trips recover.")
 	}

@@ -26,7 +26,9 @@ const relayedHeader = 9
 type reach struct {
 	nodes []uint32             // this one included, in order
 	ways  map[uint32]route.Way // the first hop to each peer among them
-	// changes counts those of ways. Each may have lost messages.
+	// gatherers are the nodes, but for the slow ones.
+	gatherers []uint32
+	// changes counts those of ways and gatherers. Each may have lost messages.
 	changes uint32
 	// common says that every node among them has the same ones.
 	common bool
@@ -67,11 +69,18 @@ func (v *View) findReach(peers []uint32, alive map[uint32]*control.Beacon) {
 	}
 	now.nodes = append(slices.Collect(maps.Keys(now.ways)), v.self)
 	slices.Sort(now.nodes)
-	if !maps.Equal(now.ways, was.ways) {
+	now.gatherers = slices.DeleteFunc(slices.Clone(now.nodes), func(id uint32) bool { return slices.Contains(v.excused, id) })
+	if len(now.gatherers) == 0 {
+		now.gatherers = now.nodes
+	}
+	if !maps.Equal(now.ways, was.ways) || !slices.Equal(now.gatherers, was.gatherers) {
 		now.changes++
 	}
 	v.reach.Store(now)
 }
+
+// Excuse names the nodes that should gather nothing. It is for the goroutine of findReach.
+func (v *View) Excuse(nodes []uint32) { v.excused = nodes }
 
 // InReach returns the nodes that this one or one of its peers hears, this one included, in order.
 func (v *View) InReach() []uint32 { return v.reach.Load().nodes }
@@ -82,7 +91,7 @@ func (v *View) HopTo(node uint32) uint32 { return cmp.Or(v.reach.Load().ways[nod
 // Gatherer picks a node in reach for a radio channel, taking them in turn. A death
 // moves most channels, and the strays that are still held follow.
 func (v *View) Gatherer(channel uint64) uint32 {
-	nodes := v.InReach()
+	nodes := v.reach.Load().gatherers
 	return nodes[channel%uint64(len(nodes))]
 }
 

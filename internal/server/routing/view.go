@@ -40,7 +40,8 @@ type View struct {
 	vouched  atomic.Bool
 	living   atomic.Pointer[[]uint32]
 	reach    atomic.Pointer[reach]
-	rerouted func() // may be nil
+	excused  []uint32 // see Excuse
+	rerouted func()   // may be nil
 }
 
 func newView(self uint32, top func() *api.Topology, m *mesh.Mesh) *View {
@@ -49,7 +50,7 @@ func newView(self uint32, top func() *api.Topology, m *mesh.Mesh) *View {
 		sealed: map[int]bool{}, beacons: map[uint32]*control.Beacon{}, heardIn: map[uint32]uint32{}, awaited: map[uint32]greeting{}, leads: map[uint32]*control.Lead{},
 	}
 	v.living.Store(&[]uint32{self})
-	v.reach.Store(&reach{nodes: []uint32{self}})
+	v.reach.Store(&reach{nodes: []uint32{self}, gatherers: []uint32{self}})
 	v.known.Store(&known{shards: shardmap.Even(0)})
 	v.reroute()
 	return v

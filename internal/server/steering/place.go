@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/absence"
+	"fernmoor.example/reweave/internal/core/fitness"
 	"fernmoor.example/reweave/internal/core/space"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/topology"
@@ -26,7 +27,7 @@ type Placer struct {
 	TopologyChanged func()
 
 	top     *api.Topology
-	fit     []uint32 // the nodes that leaders was computed for
+	weights map[uint32]int // of the fit nodes, as leaders was computed for them
 	leaders []uint32
 	heirs   map[uint32][]uint32 // what leaders would be without a node
 	chosen  time.Duration       // when that was
@@ -56,12 +57,14 @@ func (p *Placer) Step(ctx context.Context) {
 		p.Intake.SetBarred(topology.Barred(top))
 	}
 	p.followAbsences(ctx, alive)
-	fit := p.followFitness(alive)
-	if len(fit) == 0 && p.Replicas.Disk().Full { // if all are full, they share the work
-		fit = append(slices.Sorted(maps.Keys(alive)), p.ID)
+	weights := p.followFitness(alive)
+	if len(weights) == 0 && p.Replicas.Disk().Full { // if all are full, they share the work
+		for _, node := range append(slices.Collect(maps.Keys(alive)), p.ID) {
+			weights[node] = fitness.FullWeight
+		}
 	}
-	if changed || !slices.Equal(fit, p.fit) {
-		p.fit, p.leaders = fit, topology.Leaders(top, func(node uint32) bool { return slices.Contains(fit, node) })
+	if changed || !maps.Equal(weights, p.weights) {
+		p.weights, p.leaders = weights, topology.WeighedLeaders(top, func(node uint32) int { return weights[node] })
 		p.chosen, p.heirs = p.Process.Now(), map[uint32][]uint32{}
 	}
 	for group, placement := range topology.Groups(top) {
@@ -89,19 +92,23 @@ func (p *Placer) meetPeers() {
 	p.Mesh.SetPeers(topology.Peers(p.top, p.ID))
 }
 
-// followFitness returns the nodes that are fit to lead, and forgets the claims of those that are lost.
-func (p *Placer) followFitness(alive map[uint32]*control.Beacon) (fit []uint32) {
-	a := p.Watcher.Assessment()
-	for _, node := range p.top.Nodes {
-		peer := a.Peers[node.Id]
-		if peer.Lost() && alive[node.Id] == nil {
-			p.Router.Forget(node.Id)
-		}
-		if peer.Fit || node.Id == p.ID && a.Unfit == "" {
-			fit = append(fit, node.Id)
+// followFitness returns the weights of the nodes that are fit to lead, and forgets the claims of those that are lost.
+func (p *Placer) followFitness(alive map[uint32]*control.Beacon) map[uint32]int {
+	a, weights := p.Watcher.Assessment(), map[uint32]int{}
+	for id, peer := range a.Peers {
+		if peer.Fit {
+			weights[id] = peer.Relief.Weight()
 		}
 	}
-	return fit
+	if a.Unfit == "" {
+		weights[p.ID] = a.Relief.Weight()
+	}
+	for _, node := range p.top.Nodes {
+		if a.Peers[node.Id].Lost() && alive[node.Id] == nil {
+			p.Router.Forget(node.Id)
+		}
+	}
+	return weights
 }
 
 // followAbsences marks nodes dead or active, if this node leads the metadata group.
@@ -163,7 +170,9 @@ func (p *Placer) placeGroup(group int, placement *api.Placement) {
 // heirsOf returns who would be asked to lead each group if a node were lost.
 func (p *Placer) heirsOf(lost uint32) []uint32 {
 	if p.heirs[lost] == nil {
-		p.heirs[lost] = topology.Leaders(p.top, func(node uint32) bool { return node != lost && slices.Contains(p.fit, node) })
+		left := maps.Clone(p.weights)
+		delete(left, lost)
+		p.heirs[lost] = topology.WeighedLeaders(p.top, func(node uint32) int { return left[node] })
 	}
 	return p.heirs[lost]
 }

@@ -93,7 +93,7 @@ func (w *Watcher) Run(ctx context.Context) {
 func (w *Watcher) sendBeacon() {
 	w.beacon.Leads = w.Router.Claims()
 	news := proto.CloneOf(&w.beacon)
-	news.Stations, news.FsyncUs, news.RoundTripUs, news.MostReplicas = 0, 0, 0, 0
+	news.Stations, news.FsyncUs, news.RoundTripUs, news.CpuWaitUs, news.MostReplicas = 0, 0, 0, nil, 0
 	news.LoadPercent, news.BacklogAffordedMs, news.BacklogPackMs = 0, nil, nil
 	w.Mesh.Broadcast(mesh.Beacon, control.Encode(&w.beacon), !proto.Equal(news, w.told))
 	w.Mesh.Flush()
@@ -109,10 +109,11 @@ func (w *Watcher) tick(ctx context.Context) {
 
 	b := &w.beacon
 	b.TopologyVersion, b.DiskLow, b.Stations, b.Unreachable = top.Version, o.Disk.Full, uint32(o.Stations), o.Unreachable
-	b.FsyncUs, b.RoundTripUs = uint32(a.Fsync.Microseconds()), uint32(a.RoundTrip.Microseconds())
-	b.Open, b.Unfit = a.Door == fitness.Open && !a.Far, a.Unfit != ""
+	a.Wait.Tell(b)
+	b.Open, b.Unfit, b.Relief = a.Door == fitness.Open && !a.Relief.Aside(), a.Unfit != "", a.Relief.Proto()
 	b.Prefixes, b.MostReplicas, b.MemoryFull, b.MemoryBytes = w.Replicas.Prefixes(), w.MostReplicas(), w.MemoryFull(), w.Memory
-	b.HearsFit, b.HearsUnfit = fitness.Heard(o.Alive)
+	b.HearsFit, b.HearsUnfit, b.HearsRelieved = fitness.Heard(o.Alive)
+	b.FindsLate = a.FindsLate()
 
 	b.CloseLots = w.Intake.Decision().CloseLots
 	wishes := []uint32{b.CloseLots}
@@ -132,6 +133,7 @@ func (w *Watcher) tick(ctx context.Context) {
 		w.Router.AbandonReports()
 	}
 	w.Replicas.Host().Shed(a.Shed)
+	w.followReliefs(a, o.Weighed)
 	w.Metrics.SetFsync(max(o.Disk.Fsync, o.Disk.Unsynced-timing.DiskLagging)) // a sync that hangs never enters the mean
 
 	if a.Started && !was.Started {
@@ -141,8 +143,34 @@ func (w *Watcher) tick(ctx context.Context) {
 		w.Logger.Info("the door to stations has changed", "door", a.Door.String(), "peers_heard", len(o.Alive), "unreachable_shards", o.Unreachable)
 	}
 	if a.Unfit != was.Unfit {
-		w.Logger.Info("fitness to lead has changed", "fit", !b.Unfit, "cause", a.Unfit, "fsync_us", b.FsyncUs, "round_trip_us", b.RoundTripUs)
+		w.Logger.Info("fitness to lead has changed", "fit", !b.Unfit, "cause", a.Unfit)
 	}
+	if a.Relief != was.Relief {
+		w.Logger.Info("the work that it leaves to the others has changed", "steps", a.Relief.Steps, "cause", a.Relief.Cause.String(),
+			"cpu_wait_ms", a.Wait.CPU.Milliseconds(), "disk_wait_ms", a.Wait.Disk.Milliseconds(), "link_wait_ms", a.Wait.Link.Milliseconds())
+	}
+}
+
+// followReliefs keeps readers, searches and groups from the nodes that are slow. Release 0.7 would choose other gatherers.
+func (w *Watcher) followReliefs(a *fitness.Assessment, weighed bool) {
+	var aside []uint32
+	var starved []replica.NodeID
+	follow := func(id uint32, relief fitness.Relief) {
+		if relief.Aside() {
+			aside = append(aside, id)
+		}
+		if relief.Starved() {
+			starved = append(starved, replica.NodeID(id))
+		}
+	}
+	follow(w.ID, a.Relief)
+	for id, peer := range a.Peers {
+		follow(id, peer.Relief)
+	}
+	if weighed {
+		w.Router.Excuse(aside)
+	}
+	w.Replicas.Host().Relieve(a.Relief.Aside(), starved)
 }
 
 // timeTick returns how long this process is being held up: by how much the tick
@@ -158,8 +186,8 @@ func (w *Watcher) observe(top *api.Topology, held time.Duration) *fitness.Observ
 	health, alive, live := w.Replicas.Host().Health(), w.Router.Alive(), w.Router.Map().Live()
 	w.beacon.GoBetween = w.Router.FindGoBetween(topology.Peers(top, w.ID), alive)
 	o := &fitness.Observations{
-		State: topology.Find(top, w.ID).GetState(), Stopping: w.stopping.Load(), Held: held,
-		Busy: w.Intake.Level() == admit.Refuse, Stations: w.Intake.Streams(),
+		ID: w.ID, State: topology.Find(top, w.ID).GetState(), Stopping: w.stopping.Load(), Held: held,
+		Queued: max(w.Replicas.Queued(), w.Pool.Wait()), Stations: w.Intake.Streams(), Weighed: topology.Has(top, levels.WeighedWork),
 		Shards: uint32(len(live)), Detour: w.Router.HasDetour(), Replicas: w.placedReplicas(top),
 		Disk:  fitness.Disk{Full: w.Replicas.Disk().Full, Failing: health.Stalled != nil || hosted.Unreadable(w.Replicas) || hosted.ReadsHang(w.Replicas), Fsync: health.FsyncLatency, Unsynced: health.UnsyncedFor},
 		Peers: topology.Peers(top, w.ID), Alive: alive, RoundTrips: map[uint32]time.Duration{},
