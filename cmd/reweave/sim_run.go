@@ -45,6 +45,7 @@ type simRunCmd struct {
 	Dir    string         `group:"A local cluster" type:"path" help:"Keep the cluster here. By default it is temporary."`
 	KillAt *time.Duration `group:"A local cluster" placeholder:"10s" help:"Kill a node with SIGKILL this long into the log."`
 	Freeze bool           `group:"A local cluster" xor:"fault" help:"At --kill-at, freeze the node instead, so that it falls silent and closes no socket, as when it loses power."`
+	Slow   float64        `group:"A local cluster" xor:"fault" placeholder:"0.25" help:"At --kill-at, hold the node to this share of its CPU instead, for the rest of the run. This needs root."`
 	CutOff bool           `group:"A local cluster" xor:"fault" help:"At --kill-at, cut the node off from its peers instead, while stations still reach it. This needs nft, and a network namespace that has only loopback."`
 
 	// Unlike other commands, this one takes no credential from the environment:
@@ -137,7 +138,7 @@ func (c *simRunCmd) config() (config play.Config, err error) {
 	case c.Timeline < 0:
 		return config, errors.New("--timeline cannot be negative")
 	}
-	config = play.Config{KillAt: c.KillAt, SplitAt: c.SplitAt, Freeze: c.Freeze, CutOff: c.CutOff, Drain: c.Drain, Passes: c.SecondPasses, VerdictsAfter: c.VerdictsAfter, Subscribe: c.Subscribe, SplitFeeds: c.SplitFeeds, Tape: int(c.Tape), Interval: c.Timeline, Logf: say}
+	config = play.Config{KillAt: c.KillAt, SplitAt: c.SplitAt, Freeze: c.Freeze, CutOff: c.CutOff, Slow: c.Slow, Drain: c.Drain, Passes: c.SecondPasses, VerdictsAfter: c.VerdictsAfter, Subscribe: c.Subscribe, SplitFeeds: c.SplitFeeds, Tape: int(c.Tape), Interval: c.Timeline, Logf: say}
 	if c.Linger != nil {
 		config.Station.Linger = cmp.Or(*c.Linger, -1) // to the client, 0 means the default
 	}

@@ -66,6 +66,8 @@ func (p *Process) Start() error {
 		started <- err
 		if err == nil {
 			_ = r.cmd.Wait() // the status is in ProcessState
+			cgroup, _ := cgroupOf(r.cmd.Process.Pid)
+			_ = os.Remove(cgroup) // it has one only if it was throttled
 			close(r.exited)
 		}
 	}()

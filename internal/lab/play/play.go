@@ -52,6 +52,8 @@ type Config struct {
 	KillAt *time.Duration
 	// Freeze stops that node at KillAt, and kills it only once the others have taken over. CutOff parts it from its peers instead.
 	Freeze, CutOff bool
+	// Slow, if set, holds that node to such a share of its CPU from KillAt on, and does not kill it.
+	Slow float64
 	// SplitAt, if set, is when to split every shard.
 	SplitAt *time.Duration
 	// Before runs once the feeds are being read, and the log waits for it. It may change the fleet that will send the log.
@@ -119,6 +121,8 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		return Result{}, errors.New("shares need a common start time")
 	case (config.Freeze || config.CutOff) && config.KillAt == nil:
 		return Result{}, errors.New("freezing a node, or cutting it off, needs a time, which --kill-at gives")
+	case config.Slow != 0 && (config.KillAt == nil || !(config.Slow > 0 && config.Slow < 1)):
+		return Result{}, errors.New("slowing a node needs a share between 0 and 1, and a time, which --kill-at gives")
 	case config.KillAt != nil && config.Local == nil:
 		return Result{}, errors.New("only a node that the run itself started can be killed")
 	case config.KillAt != nil && (*config.KillAt < 0 || *config.KillAt > t.Length+audit.Deadline):

@@ -47,6 +47,7 @@ type Result struct {
 	// FailoverMs is the longest wait for an acknowledgement among the reports
 	// offered from 1 s before the kill to 5 s after it.
 	KilledNode uint32  `json:"killed_node,omitzero"`
+	SlowedNode uint32  `json:"slowed_node,omitzero"`
 	Frozen     bool    `json:"frozen,omitzero"`
 	CutOff     bool    `json:"cut_off,omitzero"`
 	FailoverMs float64 `json:"failover_ms,omitzero"`
@@ -126,6 +127,9 @@ func (r Result) WriteText(out io.Writer) error {
 	line("  confirmed and clean\tp50 %.1f, p99 %.1f", r.ConfirmedCleanP50Ms, r.ConfirmedCleanP99Ms)
 	line("  confirmed and repaired\tp50 %.1f, p99 %.1f", r.ConfirmedRepairedP50Ms, r.ConfirmedRepairedP99Ms)
 	line("verdict, ms\tp99 %.1f, longest %.1f", r.ResolveP99Ms, r.ResolveMaxMs)
+	if r.SlowedNode != 0 {
+		line("node %d slowed\tacknowledgements waited up to %.0f ms", r.SlowedNode, r.FailoverMs)
+	}
 	if r.KilledNode != 0 {
 		fate := "killed"
 		if r.Frozen {
