@@ -2844,6 +2844,8 @@ type NodeStatus struct {
 	Error string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// Set with error, if the node runs and only its status came too late.
 	Slow *SlowNode `protobuf:"bytes,220,opt,name=slow,proto3" json:"slow,omitempty"`
+	// Release 0.7 gives none.
+	Pace *Pace `protobuf:"bytes,230,opt,name=pace,proto3" json:"pace,omitempty"`
 	// Every replica placed here is a trusted, caught-up voter.
 	Ready   bool    `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
 	Version string  `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
@@ -2954,6 +2956,13 @@ func (x *NodeStatus) GetError() string {
 func (x *NodeStatus) GetSlow() *SlowNode {
 	if x != nil {
 		return x.Slow
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetPace() *Pace {
+	if x != nil {
+		return x.Pace
 	}
 	return nil
 }
@@ -3264,19 +3273,118 @@ func (x *Relief) GetCause() Resource {
 	return Resource_RESOURCE_UNSPECIFIED
 }
 
+// Pace says how well a node keeps up.
+type Pace struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time that a report has lately lost at the node, by its cause. The longest is the node's wait.
+	CpuWaitS  float64 `protobuf:"fixed64,1,opt,name=cpu_wait_s,json=cpuWaitS,proto3" json:"cpu_wait_s,omitempty"`
+	DiskWaitS float64 `protobuf:"fixed64,2,opt,name=disk_wait_s,json=diskWaitS,proto3" json:"disk_wait_s,omitempty"`
+	LinkWaitS float64 `protobuf:"fixed64,3,opt,name=link_wait_s,json=linkWaitS,proto3" json:"link_wait_s,omitempty"`
+	// Set while it is slow.
+	Relief *Relief `protobuf:"bytes,4,opt,name=relief,proto3" json:"relief,omitempty"`
+	// The cores that it has used in about the last ten seconds, and those that it can use.
+	// While it is short of CPU, the latter is what it got when it last had work waiting. Both are 0 if it does not know.
+	CoresUsed      float64 `protobuf:"fixed64,5,opt,name=cores_used,json=coresUsed,proto3" json:"cores_used,omitempty"`
+	CoresAvailable float64 `protobuf:"fixed64,6,opt,name=cores_available,json=coresAvailable,proto3" json:"cores_available,omitempty"`
+	// All that its machine has; 0 if it does not know.
+	MemoryBytes   uint64 `protobuf:"varint,7,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pace) Reset() {
+	*x = Pace{}
+	mi := &file_admin_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pace) ProtoMessage() {}
+
+func (x *Pace) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pace.ProtoReflect.Descriptor instead.
+func (*Pace) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Pace) GetCpuWaitS() float64 {
+	if x != nil {
+		return x.CpuWaitS
+	}
+	return 0
+}
+
+func (x *Pace) GetDiskWaitS() float64 {
+	if x != nil {
+		return x.DiskWaitS
+	}
+	return 0
+}
+
+func (x *Pace) GetLinkWaitS() float64 {
+	if x != nil {
+		return x.LinkWaitS
+	}
+	return 0
+}
+
+func (x *Pace) GetRelief() *Relief {
+	if x != nil {
+		return x.Relief
+	}
+	return nil
+}
+
+func (x *Pace) GetCoresUsed() float64 {
+	if x != nil {
+		return x.CoresUsed
+	}
+	return 0
+}
+
+func (x *Pace) GetCoresAvailable() float64 {
+	if x != nil {
+		return x.CoresAvailable
+	}
+	return 0
+}
+
+func (x *Pace) GetMemoryBytes() uint64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
 // SlowNode is what a node has just told its peers unasked, as it does ten times a second.
 type SlowNode struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The groups that it leads.
 	Leads         []uint32 `protobuf:"varint,1,rep,packed,name=leads,proto3" json:"leads,omitempty"`
 	DiskFull      bool     `protobuf:"varint,2,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	Relief        *Relief  `protobuf:"bytes,3,opt,name=relief,proto3" json:"relief,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SlowNode) Reset() {
 	*x = SlowNode{}
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3288,7 +3396,7 @@ func (x *SlowNode) String() string {
 func (*SlowNode) ProtoMessage() {}
 
 func (x *SlowNode) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3301,7 +3409,7 @@ func (x *SlowNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowNode.ProtoReflect.Descriptor instead.
 func (*SlowNode) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{33}
+	return file_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SlowNode) GetLeads() []uint32 {
@@ -3316,6 +3424,13 @@ func (x *SlowNode) GetDiskFull() bool {
 		return x.DiskFull
 	}
 	return false
+}
+
+func (x *SlowNode) GetRelief() *Relief {
+	if x != nil {
+		return x.Relief
+	}
+	return nil
 }
 
 // SecondPassStatus describes a node's part in searching reports again, after their keys or their siblings have come.
@@ -3333,7 +3448,7 @@ type SecondPassStatus struct {
 
 func (x *SecondPassStatus) Reset() {
 	*x = SecondPassStatus{}
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3345,7 +3460,7 @@ func (x *SecondPassStatus) String() string {
 func (*SecondPassStatus) ProtoMessage() {}
 
 func (x *SecondPassStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3358,7 +3473,7 @@ func (x *SecondPassStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecondPassStatus.ProtoReflect.Descriptor instead.
 func (*SecondPassStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{34}
+	return file_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SecondPassStatus) GetReachS() float64 {
@@ -3399,7 +3514,7 @@ type TroubledMeter struct {
 
 func (x *TroubledMeter) Reset() {
 	*x = TroubledMeter{}
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3411,7 +3526,7 @@ func (x *TroubledMeter) String() string {
 func (*TroubledMeter) ProtoMessage() {}
 
 func (x *TroubledMeter) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3424,7 +3539,7 @@ func (x *TroubledMeter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TroubledMeter.ProtoReflect.Descriptor instead.
 func (*TroubledMeter) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{35}
+	return file_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TroubledMeter) GetDevEui() uint64 {
@@ -3466,7 +3581,7 @@ type ReportsSince struct {
 
 func (x *ReportsSince) Reset() {
 	*x = ReportsSince{}
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3478,7 +3593,7 @@ func (x *ReportsSince) String() string {
 func (*ReportsSince) ProtoMessage() {}
 
 func (x *ReportsSince) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3491,7 +3606,7 @@ func (x *ReportsSince) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportsSince.ProtoReflect.Descriptor instead.
 func (*ReportsSince) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{36}
+	return file_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReportsSince) GetReports() uint64 {
@@ -3527,7 +3642,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3539,7 +3654,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3552,7 +3667,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{37}
+	return file_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Credentials) GetOwnStep() uint32 {
@@ -3603,7 +3718,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3615,7 +3730,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3628,7 +3743,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{38}
+	return file_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Holder) GetIdentity() string {
@@ -3720,7 +3835,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3732,7 +3847,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3745,7 +3860,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{39}
+	return file_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -3908,7 +4023,7 @@ type Trend struct {
 
 func (x *Trend) Reset() {
 	*x = Trend{}
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3920,7 +4035,7 @@ func (x *Trend) String() string {
 func (*Trend) ProtoMessage() {}
 
 func (x *Trend) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3933,7 +4048,7 @@ func (x *Trend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trend.ProtoReflect.Descriptor instead.
 func (*Trend) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{40}
+	return file_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Trend) GetUsualVerdictsPerS() float64 {
@@ -4053,7 +4168,7 @@ type ShardTotals struct {
 
 func (x *ShardTotals) Reset() {
 	*x = ShardTotals{}
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4065,7 +4180,7 @@ func (x *ShardTotals) String() string {
 func (*ShardTotals) ProtoMessage() {}
 
 func (x *ShardTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4078,7 +4193,7 @@ func (x *ShardTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTotals.ProtoReflect.Descriptor instead.
 func (*ShardTotals) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{41}
+	return file_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ShardTotals) GetSessions() uint64 {
@@ -4342,7 +4457,7 @@ type ConsumerLag struct {
 
 func (x *ConsumerLag) Reset() {
 	*x = ConsumerLag{}
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4354,7 +4469,7 @@ func (x *ConsumerLag) String() string {
 func (*ConsumerLag) ProtoMessage() {}
 
 func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4367,7 +4482,7 @@ func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerLag.ProtoReflect.Descriptor instead.
 func (*ConsumerLag) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{42}
+	return file_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ConsumerLag) GetName() string {
@@ -4433,7 +4548,7 @@ type StationStatus struct {
 
 func (x *StationStatus) Reset() {
 	*x = StationStatus{}
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4445,7 +4560,7 @@ func (x *StationStatus) String() string {
 func (*StationStatus) ProtoMessage() {}
 
 func (x *StationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4458,7 +4573,7 @@ func (x *StationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StationStatus.ProtoReflect.Descriptor instead.
 func (*StationStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{43}
+	return file_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *StationStatus) GetStation() uint64 {
@@ -4562,7 +4677,7 @@ type MeterTrouble struct {
 
 func (x *MeterTrouble) Reset() {
 	*x = MeterTrouble{}
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4574,7 +4689,7 @@ func (x *MeterTrouble) String() string {
 func (*MeterTrouble) ProtoMessage() {}
 
 func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4587,7 +4702,7 @@ func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterTrouble.ProtoReflect.Descriptor instead.
 func (*MeterTrouble) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{44}
+	return file_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *MeterTrouble) GetDevEui() uint64 {
@@ -4654,7 +4769,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4666,7 +4781,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4679,7 +4794,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{45}
+	return file_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *TopologyChange) GetChange() isTopologyChange_Change {
@@ -4884,7 +4999,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_admin_proto_msgTypes[46]
+	mi := &file_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4896,7 +5011,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[46]
+	mi := &file_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4909,7 +5024,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{46}
+	return file_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RecoveryStep) GetName() uint64 {
@@ -4960,7 +5075,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4972,7 +5087,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4985,7 +5100,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{47}
+	return file_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Split) GetShards() []uint32 {
@@ -5006,7 +5121,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_admin_proto_msgTypes[48]
+	mi := &file_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5018,7 +5133,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[48]
+	mi := &file_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5031,7 +5146,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{48}
+	return file_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Replacement) GetOld() uint32 {
@@ -5057,7 +5172,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_admin_proto_msgTypes[49]
+	mi := &file_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5069,7 +5184,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[49]
+	mi := &file_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5082,7 +5197,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{49}
+	return file_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *VouchRequest) GetNodes() []uint32 {
@@ -5100,7 +5215,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_admin_proto_msgTypes[50]
+	mi := &file_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5112,7 +5227,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[50]
+	mi := &file_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5125,7 +5240,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{50}
+	return file_admin_proto_rawDescGZIP(), []int{51}
 }
 
 type DiscardSetAsideRequest struct {
@@ -5137,7 +5252,7 @@ type DiscardSetAsideRequest struct {
 
 func (x *DiscardSetAsideRequest) Reset() {
 	*x = DiscardSetAsideRequest{}
-	mi := &file_admin_proto_msgTypes[51]
+	mi := &file_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5149,7 +5264,7 @@ func (x *DiscardSetAsideRequest) String() string {
 func (*DiscardSetAsideRequest) ProtoMessage() {}
 
 func (x *DiscardSetAsideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[51]
+	mi := &file_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5162,7 +5277,7 @@ func (x *DiscardSetAsideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardSetAsideRequest.ProtoReflect.Descriptor instead.
 func (*DiscardSetAsideRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{51}
+	return file_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *DiscardSetAsideRequest) GetNode() uint32 {
@@ -5180,7 +5295,7 @@ type DiscardSetAsideResponse struct {
 
 func (x *DiscardSetAsideResponse) Reset() {
 	*x = DiscardSetAsideResponse{}
-	mi := &file_admin_proto_msgTypes[52]
+	mi := &file_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5192,7 +5307,7 @@ func (x *DiscardSetAsideResponse) String() string {
 func (*DiscardSetAsideResponse) ProtoMessage() {}
 
 func (x *DiscardSetAsideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[52]
+	mi := &file_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5205,7 +5320,7 @@ func (x *DiscardSetAsideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardSetAsideResponse.ProtoReflect.Descriptor instead.
 func (*DiscardSetAsideResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{52}
+	return file_admin_proto_rawDescGZIP(), []int{53}
 }
 
 type AcceptLossRequest struct {
@@ -5220,7 +5335,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_admin_proto_msgTypes[53]
+	mi := &file_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5232,7 +5347,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[53]
+	mi := &file_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5245,7 +5360,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{53}
+	return file_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AcceptLossRequest) GetGroups() []uint32 {
@@ -5272,7 +5387,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_admin_proto_msgTypes[54]
+	mi := &file_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5284,7 +5399,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[54]
+	mi := &file_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5297,7 +5412,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{54}
+	return file_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *AcceptLossResponse) GetForced() []uint32 {
@@ -5556,12 +5671,13 @@ const file_admin_proto_rawDesc = "" +
 	"\fwhole_roster\x18\x1f \x01(\bR\vwholeRoster\"o\n" +
 	"\rClusterStatus\x120\n" +
 	"\btopology\x18\x01 \x01(\v2\x14.reweave.v1.TopologyR\btopology\x12,\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x16.reweave.v1.NodeStatusR\x05nodes\"\x81\r\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x16.reweave.v1.NodeStatusR\x05nodes\"\xa8\r\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12)\n" +
-	"\x04slow\x18\xdc\x01 \x01(\v2\x14.reweave.v1.SlowNodeR\x04slow\x12\x14\n" +
+	"\x04slow\x18\xdc\x01 \x01(\v2\x14.reweave.v1.SlowNodeR\x04slow\x12%\n" +
+	"\x04pace\x18\xe6\x01 \x01(\v2\x10.reweave.v1.PaceR\x04pace\x12\x14\n" +
 	"\x05ready\x18\x03 \x01(\bR\x05ready\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\tR\aversion\x12\x19\n" +
 	"\buptime_s\x18\x05 \x01(\x01R\auptimeS\x12\x1f\n" +
@@ -5605,10 +5721,21 @@ const file_admin_proto_rawDesc = "" +
 	"\x13_spare_memory_bytes\"J\n" +
 	"\x06Relief\x12\x14\n" +
 	"\x05steps\x18\x01 \x01(\rR\x05steps\x12*\n" +
-	"\x05cause\x18\x02 \x01(\x0e2\x14.reweave.v1.ResourceR\x05cause\"=\n" +
+	"\x05cause\x18\x02 \x01(\x0e2\x14.reweave.v1.ResourceR\x05cause\"\xfb\x01\n" +
+	"\x04Pace\x12\x1c\n" +
+	"\n" +
+	"cpu_wait_s\x18\x01 \x01(\x01R\bcpuWaitS\x12\x1e\n" +
+	"\vdisk_wait_s\x18\x02 \x01(\x01R\tdiskWaitS\x12\x1e\n" +
+	"\vlink_wait_s\x18\x03 \x01(\x01R\tlinkWaitS\x12*\n" +
+	"\x06relief\x18\x04 \x01(\v2\x12.reweave.v1.ReliefR\x06relief\x12\x1d\n" +
+	"\n" +
+	"cores_used\x18\x05 \x01(\x01R\tcoresUsed\x12'\n" +
+	"\x0fcores_available\x18\x06 \x01(\x01R\x0ecoresAvailable\x12!\n" +
+	"\fmemory_bytes\x18\a \x01(\x04R\vmemoryBytes\"i\n" +
 	"\bSlowNode\x12\x14\n" +
 	"\x05leads\x18\x01 \x03(\rR\x05leads\x12\x1b\n" +
-	"\tdisk_full\x18\x02 \x01(\bR\bdiskFull\"Y\n" +
+	"\tdisk_full\x18\x02 \x01(\bR\bdiskFull\x12*\n" +
+	"\x06relief\x18\x03 \x01(\v2\x12.reweave.v1.ReliefR\x06relief\"Y\n" +
 	"\x10SecondPassStatus\x12\x17\n" +
 	"\areach_s\x18\x01 \x01(\x01R\x06reachS\x12\x12\n" +
 	"\x04owed\x18\x02 \x01(\rR\x04owed\x12\x18\n" +
@@ -5821,7 +5948,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_admin_proto_goTypes = []any{
 	(SessionState)(0),               // 0: reweave.v1.SessionState
 	(Resource)(0),                   // 1: reweave.v1.Resource
@@ -5858,157 +5985,161 @@ var file_admin_proto_goTypes = []any{
 	(*ClusterStatus)(nil),           // 32: reweave.v1.ClusterStatus
 	(*NodeStatus)(nil),              // 33: reweave.v1.NodeStatus
 	(*Relief)(nil),                  // 34: reweave.v1.Relief
-	(*SlowNode)(nil),                // 35: reweave.v1.SlowNode
-	(*SecondPassStatus)(nil),        // 36: reweave.v1.SecondPassStatus
-	(*TroubledMeter)(nil),           // 37: reweave.v1.TroubledMeter
-	(*ReportsSince)(nil),            // 38: reweave.v1.ReportsSince
-	(*Credentials)(nil),             // 39: reweave.v1.Credentials
-	(*Holder)(nil),                  // 40: reweave.v1.Holder
-	(*ReplicaStatus)(nil),           // 41: reweave.v1.ReplicaStatus
-	(*Trend)(nil),                   // 42: reweave.v1.Trend
-	(*ShardTotals)(nil),             // 43: reweave.v1.ShardTotals
-	(*ConsumerLag)(nil),             // 44: reweave.v1.ConsumerLag
-	(*StationStatus)(nil),           // 45: reweave.v1.StationStatus
-	(*MeterTrouble)(nil),            // 46: reweave.v1.MeterTrouble
-	(*TopologyChange)(nil),          // 47: reweave.v1.TopologyChange
-	(*RecoveryStep)(nil),            // 48: reweave.v1.RecoveryStep
-	(*Split)(nil),                   // 49: reweave.v1.Split
-	(*Replacement)(nil),             // 50: reweave.v1.Replacement
-	(*VouchRequest)(nil),            // 51: reweave.v1.VouchRequest
-	(*VouchResponse)(nil),           // 52: reweave.v1.VouchResponse
-	(*DiscardSetAsideRequest)(nil),  // 53: reweave.v1.DiscardSetAsideRequest
-	(*DiscardSetAsideResponse)(nil), // 54: reweave.v1.DiscardSetAsideResponse
-	(*AcceptLossRequest)(nil),       // 55: reweave.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),      // 56: reweave.v1.AcceptLossResponse
-	nil,                             // 57: reweave.v1.PutMetersResponse.LastErasuresEntry
-	nil,                             // 58: reweave.v1.Trend.StalledSEntry
-	(Profile)(0),                    // 59: reweave.v1.Profile
-	(*Reading)(nil),                 // 60: reweave.v1.Reading
-	(*Verdict)(nil),                 // 61: reweave.v1.Verdict
-	(*Forgotten)(nil),               // 62: reweave.v1.Forgotten
-	(*Topology)(nil),                // 63: reweave.v1.Topology
-	(*Forwarder)(nil),               // 64: reweave.v1.Forwarder
-	(Reason)(0),                     // 65: reweave.v1.Reason
-	(*PayloadLooks)(nil),            // 66: reweave.v1.PayloadLooks
-	(*Position)(nil),                // 67: reweave.v1.Position
-	(*Spool)(nil),                   // 68: reweave.v1.Spool
-	(*Resending)(nil),               // 69: reweave.v1.Resending
-	(*Node)(nil),                    // 70: reweave.v1.Node
-	(*Revocation)(nil),              // 71: reweave.v1.Revocation
-	(*Backups)(nil),                 // 72: reweave.v1.Backups
-	(*NamedCount)(nil),              // 73: reweave.v1.NamedCount
-	(*CorrectReadingsRequest)(nil),  // 74: reweave.v1.CorrectReadingsRequest
-	(*AccountsRequest)(nil),         // 75: reweave.v1.AccountsRequest
-	(*Corrections)(nil),             // 76: reweave.v1.Corrections
-	(*Accounts)(nil),                // 77: reweave.v1.Accounts
+	(*Pace)(nil),                    // 35: reweave.v1.Pace
+	(*SlowNode)(nil),                // 36: reweave.v1.SlowNode
+	(*SecondPassStatus)(nil),        // 37: reweave.v1.SecondPassStatus
+	(*TroubledMeter)(nil),           // 38: reweave.v1.TroubledMeter
+	(*ReportsSince)(nil),            // 39: reweave.v1.ReportsSince
+	(*Credentials)(nil),             // 40: reweave.v1.Credentials
+	(*Holder)(nil),                  // 41: reweave.v1.Holder
+	(*ReplicaStatus)(nil),           // 42: reweave.v1.ReplicaStatus
+	(*Trend)(nil),                   // 43: reweave.v1.Trend
+	(*ShardTotals)(nil),             // 44: reweave.v1.ShardTotals
+	(*ConsumerLag)(nil),             // 45: reweave.v1.ConsumerLag
+	(*StationStatus)(nil),           // 46: reweave.v1.StationStatus
+	(*MeterTrouble)(nil),            // 47: reweave.v1.MeterTrouble
+	(*TopologyChange)(nil),          // 48: reweave.v1.TopologyChange
+	(*RecoveryStep)(nil),            // 49: reweave.v1.RecoveryStep
+	(*Split)(nil),                   // 50: reweave.v1.Split
+	(*Replacement)(nil),             // 51: reweave.v1.Replacement
+	(*VouchRequest)(nil),            // 52: reweave.v1.VouchRequest
+	(*VouchResponse)(nil),           // 53: reweave.v1.VouchResponse
+	(*DiscardSetAsideRequest)(nil),  // 54: reweave.v1.DiscardSetAsideRequest
+	(*DiscardSetAsideResponse)(nil), // 55: reweave.v1.DiscardSetAsideResponse
+	(*AcceptLossRequest)(nil),       // 56: reweave.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),      // 57: reweave.v1.AcceptLossResponse
+	nil,                             // 58: reweave.v1.PutMetersResponse.LastErasuresEntry
+	nil,                             // 59: reweave.v1.Trend.StalledSEntry
+	(Profile)(0),                    // 60: reweave.v1.Profile
+	(*Reading)(nil),                 // 61: reweave.v1.Reading
+	(*Verdict)(nil),                 // 62: reweave.v1.Verdict
+	(*Forgotten)(nil),               // 63: reweave.v1.Forgotten
+	(*Topology)(nil),                // 64: reweave.v1.Topology
+	(*Forwarder)(nil),               // 65: reweave.v1.Forwarder
+	(Reason)(0),                     // 66: reweave.v1.Reason
+	(*PayloadLooks)(nil),            // 67: reweave.v1.PayloadLooks
+	(*Position)(nil),                // 68: reweave.v1.Position
+	(*Spool)(nil),                   // 69: reweave.v1.Spool
+	(*Resending)(nil),               // 70: reweave.v1.Resending
+	(*Node)(nil),                    // 71: reweave.v1.Node
+	(*Revocation)(nil),              // 72: reweave.v1.Revocation
+	(*Backups)(nil),                 // 73: reweave.v1.Backups
+	(*NamedCount)(nil),              // 74: reweave.v1.NamedCount
+	(*CorrectReadingsRequest)(nil),  // 75: reweave.v1.CorrectReadingsRequest
+	(*AccountsRequest)(nil),         // 76: reweave.v1.AccountsRequest
+	(*Corrections)(nil),             // 77: reweave.v1.Corrections
+	(*Accounts)(nil),                // 78: reweave.v1.Accounts
 }
 var file_admin_proto_depIdxs = []int32{
-	59, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
+	60, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
 	7,  // 1: reweave.v1.Meter.other_formats:type_name -> reweave.v1.UplinkFormat
 	3,  // 2: reweave.v1.Meter.app_s_key_since:type_name -> reweave.v1.KeyChange
 	20, // 3: reweave.v1.FoundMeters.meters:type_name -> reweave.v1.MeterInfo
 	2,  // 4: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
 	13, // 5: reweave.v1.PutMetersResponse.conflicts:type_name -> reweave.v1.KeyConflict
 	12, // 6: reweave.v1.PutMetersResponse.mixed_keys:type_name -> reweave.v1.MixedKeys
-	57, // 7: reweave.v1.PutMetersResponse.last_erasures:type_name -> reweave.v1.PutMetersResponse.LastErasuresEntry
+	58, // 7: reweave.v1.PutMetersResponse.last_erasures:type_name -> reweave.v1.PutMetersResponse.LastErasuresEntry
 	2,  // 8: reweave.v1.RemoveMetersRequest.sessions:type_name -> reweave.v1.Meter
 	18, // 9: reweave.v1.KeptPage.addresses:type_name -> reweave.v1.KeptAddress
 	21, // 10: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
-	59, // 11: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
+	60, // 11: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
 	0,  // 12: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
 	7,  // 13: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
-	59, // 14: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
+	60, // 14: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
 	23, // 15: reweave.v1.SessionInfo.silence:type_name -> reweave.v1.Silence
-	46, // 16: reweave.v1.SessionInfo.trouble:type_name -> reweave.v1.MeterTrouble
+	47, // 16: reweave.v1.SessionInfo.trouble:type_name -> reweave.v1.MeterTrouble
 	22, // 17: reweave.v1.SessionInfo.arrears:type_name -> reweave.v1.Arrears
 	20, // 18: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
-	60, // 19: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
-	61, // 20: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
-	60, // 21: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
+	61, // 19: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
+	62, // 20: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
+	61, // 21: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
 	20, // 22: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
-	60, // 23: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
-	61, // 24: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
-	60, // 25: reweave.v1.MeterHistory.later:type_name -> reweave.v1.Reading
-	62, // 26: reweave.v1.MeterHistory.forgotten:type_name -> reweave.v1.Forgotten
-	46, // 27: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
+	61, // 23: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
+	62, // 24: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
+	61, // 25: reweave.v1.MeterHistory.later:type_name -> reweave.v1.Reading
+	63, // 26: reweave.v1.MeterHistory.forgotten:type_name -> reweave.v1.Forgotten
+	47, // 27: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
 	30, // 28: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
 	21, // 29: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
-	46, // 30: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
-	63, // 31: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
+	47, // 30: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
+	64, // 31: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
 	33, // 32: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
-	35, // 33: reweave.v1.NodeStatus.slow:type_name -> reweave.v1.SlowNode
-	41, // 34: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
-	45, // 35: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
-	46, // 36: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
-	60, // 37: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
-	39, // 38: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
-	38, // 39: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
-	37, // 40: reweave.v1.NodeStatus.troubled_meters:type_name -> reweave.v1.TroubledMeter
-	36, // 41: reweave.v1.NodeStatus.second_pass:type_name -> reweave.v1.SecondPassStatus
-	64, // 42: reweave.v1.NodeStatus.forwarders:type_name -> reweave.v1.Forwarder
-	1,  // 43: reweave.v1.Relief.cause:type_name -> reweave.v1.Resource
-	65, // 44: reweave.v1.TroubledMeter.reason:type_name -> reweave.v1.Reason
-	40, // 45: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
-	43, // 46: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
-	44, // 47: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
-	42, // 48: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
-	66, // 49: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
-	58, // 50: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
-	13, // 51: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
-	67, // 52: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
-	68, // 53: reweave.v1.StationStatus.spool:type_name -> reweave.v1.Spool
-	69, // 54: reweave.v1.StationStatus.resending:type_name -> reweave.v1.Resending
-	59, // 55: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
-	70, // 56: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
-	50, // 57: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
-	71, // 58: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
-	49, // 59: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
-	48, // 60: reweave.v1.TopologyChange.recover:type_name -> reweave.v1.RecoveryStep
-	72, // 61: reweave.v1.TopologyChange.set_backups:type_name -> reweave.v1.Backups
-	72, // 62: reweave.v1.TopologyChange.backed_up:type_name -> reweave.v1.Backups
-	73, // 63: reweave.v1.RecoveryStep.imported:type_name -> reweave.v1.NamedCount
-	70, // 64: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
-	8,  // 65: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
-	10, // 66: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
-	10, // 67: reweave.v1.Admin.ConfigureMeters:input_type -> reweave.v1.PutMetersRequest
-	14, // 68: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
-	14, // 69: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
-	19, // 70: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
-	5,  // 71: reweave.v1.Admin.FindMeters:input_type -> reweave.v1.FindMetersRequest
-	24, // 72: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
-	26, // 73: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
-	74, // 74: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
-	28, // 75: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
-	16, // 76: reweave.v1.Admin.ListKept:input_type -> reweave.v1.ListKeptRequest
-	75, // 77: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
-	31, // 78: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
-	47, // 79: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
-	55, // 80: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
-	51, // 81: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
-	53, // 82: reweave.v1.Admin.DiscardSetAside:input_type -> reweave.v1.DiscardSetAsideRequest
-	9,  // 83: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
-	11, // 84: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
-	4,  // 85: reweave.v1.Admin.ConfigureMeters:output_type -> reweave.v1.ConfigureMetersResponse
-	15, // 86: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
-	15, // 87: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
-	20, // 88: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
-	6,  // 89: reweave.v1.Admin.FindMeters:output_type -> reweave.v1.FoundMeters
-	25, // 90: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
-	27, // 91: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
-	76, // 92: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
-	29, // 93: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
-	17, // 94: reweave.v1.Admin.ListKept:output_type -> reweave.v1.KeptPage
-	77, // 95: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
-	32, // 96: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
-	63, // 97: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
-	56, // 98: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
-	52, // 99: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
-	54, // 100: reweave.v1.Admin.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
-	83, // [83:101] is the sub-list for method output_type
-	65, // [65:83] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	36, // 33: reweave.v1.NodeStatus.slow:type_name -> reweave.v1.SlowNode
+	35, // 34: reweave.v1.NodeStatus.pace:type_name -> reweave.v1.Pace
+	42, // 35: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
+	46, // 36: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
+	47, // 37: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
+	61, // 38: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
+	40, // 39: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
+	39, // 40: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
+	38, // 41: reweave.v1.NodeStatus.troubled_meters:type_name -> reweave.v1.TroubledMeter
+	37, // 42: reweave.v1.NodeStatus.second_pass:type_name -> reweave.v1.SecondPassStatus
+	65, // 43: reweave.v1.NodeStatus.forwarders:type_name -> reweave.v1.Forwarder
+	1,  // 44: reweave.v1.Relief.cause:type_name -> reweave.v1.Resource
+	34, // 45: reweave.v1.Pace.relief:type_name -> reweave.v1.Relief
+	34, // 46: reweave.v1.SlowNode.relief:type_name -> reweave.v1.Relief
+	66, // 47: reweave.v1.TroubledMeter.reason:type_name -> reweave.v1.Reason
+	41, // 48: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
+	44, // 49: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
+	45, // 50: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
+	43, // 51: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
+	67, // 52: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
+	59, // 53: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
+	13, // 54: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
+	68, // 55: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
+	69, // 56: reweave.v1.StationStatus.spool:type_name -> reweave.v1.Spool
+	70, // 57: reweave.v1.StationStatus.resending:type_name -> reweave.v1.Resending
+	60, // 58: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
+	71, // 59: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
+	51, // 60: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
+	72, // 61: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
+	50, // 62: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
+	49, // 63: reweave.v1.TopologyChange.recover:type_name -> reweave.v1.RecoveryStep
+	73, // 64: reweave.v1.TopologyChange.set_backups:type_name -> reweave.v1.Backups
+	73, // 65: reweave.v1.TopologyChange.backed_up:type_name -> reweave.v1.Backups
+	74, // 66: reweave.v1.RecoveryStep.imported:type_name -> reweave.v1.NamedCount
+	71, // 67: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
+	8,  // 68: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
+	10, // 69: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
+	10, // 70: reweave.v1.Admin.ConfigureMeters:input_type -> reweave.v1.PutMetersRequest
+	14, // 71: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
+	14, // 72: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
+	19, // 73: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
+	5,  // 74: reweave.v1.Admin.FindMeters:input_type -> reweave.v1.FindMetersRequest
+	24, // 75: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
+	26, // 76: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
+	75, // 77: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
+	28, // 78: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
+	16, // 79: reweave.v1.Admin.ListKept:input_type -> reweave.v1.ListKeptRequest
+	76, // 80: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
+	31, // 81: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
+	48, // 82: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
+	56, // 83: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
+	52, // 84: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
+	54, // 85: reweave.v1.Admin.DiscardSetAside:input_type -> reweave.v1.DiscardSetAsideRequest
+	9,  // 86: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
+	11, // 87: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
+	4,  // 88: reweave.v1.Admin.ConfigureMeters:output_type -> reweave.v1.ConfigureMetersResponse
+	15, // 89: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
+	15, // 90: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
+	20, // 91: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
+	6,  // 92: reweave.v1.Admin.FindMeters:output_type -> reweave.v1.FoundMeters
+	25, // 93: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
+	27, // 94: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
+	77, // 95: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
+	29, // 96: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
+	17, // 97: reweave.v1.Admin.ListKept:output_type -> reweave.v1.KeptPage
+	78, // 98: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
+	32, // 99: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
+	64, // 100: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
+	57, // 101: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
+	53, // 102: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
+	55, // 103: reweave.v1.Admin.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
+	86, // [86:104] is the sub-list for method output_type
+	68, // [68:86] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -6029,8 +6160,8 @@ func file_admin_proto_init() {
 	}
 	file_admin_proto_msgTypes[20].OneofWrappers = []any{}
 	file_admin_proto_msgTypes[31].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[40].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[45].OneofWrappers = []any{
+	file_admin_proto_msgTypes[41].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[46].OneofWrappers = []any{
 		(*TopologyChange_Add)(nil),
 		(*TopologyChange_Drain)(nil),
 		(*TopologyChange_Remove)(nil),
@@ -6049,7 +6180,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   57,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

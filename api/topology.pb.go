@@ -908,11 +908,13 @@ type Node struct {
 	// From 1, and never used again.
 	Id uint32 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// host:port, for stations, consumers, admins and peers.
-	Address       string    `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Zone          string    `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
-	State         NodeState `protobuf:"varint,4,opt,name=state,proto3,enum=reweave.v1.NodeState" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Address string    `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Zone    string    `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	State   NodeState `protobuf:"varint,4,opt,name=state,proto3,enum=reweave.v1.NodeState" json:"state,omitempty"`
+	// From 0 to 3: the quarters of a node's usual share of the replicas that this one is spared, since it has long been slow.
+	SparedQuarters uint32 `protobuf:"varint,5,opt,name=spared_quarters,json=sparedQuarters,proto3" json:"spared_quarters,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -971,6 +973,13 @@ func (x *Node) GetState() NodeState {
 		return x.State
 	}
 	return NodeState_NODE_STATE_UNSPECIFIED
+}
+
+func (x *Node) GetSparedQuarters() uint32 {
+	if x != nil {
+		return x.SparedQuarters
+	}
+	return 0
 }
 
 // Placement names the nodes that should hold a group. During a move, a node
@@ -1257,12 +1266,13 @@ const file_topology_proto_rawDesc = "" +
 	"\brecalled\x18\x06 \x01(\bR\brecalled\"C\n" +
 	"\aWitness\x12\x1a\n" +
 	"\bconsumer\x18\x01 \x01(\tR\bconsumer\x12\x1c\n" +
-	"\thistories\x18\x02 \x03(\x06R\thistories\"q\n" +
+	"\thistories\x18\x02 \x03(\x06R\thistories\"\x9a\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12+\n" +
-	"\x05state\x18\x04 \x01(\x0e2\x15.reweave.v1.NodeStateR\x05state\"\xd4\x01\n" +
+	"\x05state\x18\x04 \x01(\x0e2\x15.reweave.v1.NodeStateR\x05state\x12'\n" +
+	"\x0fspared_quarters\x18\x05 \x01(\rR\x0esparedQuarters\"\xd4\x01\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.reweave.v1.ShardStateR\x05state\x12+\n" +

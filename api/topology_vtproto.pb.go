@@ -790,6 +790,11 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SparedQuarters != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SparedQuarters))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.State != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.State))
 		i--
@@ -1328,6 +1333,9 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.State != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.State))
+	}
+	if m.SparedQuarters != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SparedQuarters))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3502,6 +3510,25 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.State |= NodeState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SparedQuarters", wireType)
+			}
+			m.SparedQuarters = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SparedQuarters |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

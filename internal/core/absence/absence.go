@@ -1,4 +1,5 @@
 // Package absence decides when a silent node is marked dead, so that its replicas are rebuilt on the others, and when it is taken back.
+// It also decides the share of the replicas that a slow node holds.
 //
 // Placement keeps a replica in its zone while that has an active node. So a zone's nodes are judged together when it is lost,
 // and when it returns. Otherwise the last to go, and the first to come, would be given the replicas of them all.
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/fitness"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/space"
 	"fernmoor.example/reweave/internal/core/topology"
 )
@@ -29,13 +32,14 @@ type Sighting struct {
 	// Here says that it answers, if only by a detour.
 	Here bool
 	// Away is for how long it has not.
-	Away time.Duration
+	Away   time.Duration
+	Relief fitness.Relief
 	space.Machine
 }
 
 // Verdict is what to do now.
 type Verdict struct {
-	// Mark has a node's id and its next state, or is nil.
+	// Mark has a node's id and its next state, or with no state its next share, or is nil.
 	Mark *api.Node
 	// Alerts says why other nodes keep their states.
 	Alerts []string
@@ -55,17 +59,19 @@ type Judge struct {
 	// majorityFrom is the first time at which this node may have heard enough of the others for deadAfter.
 	majorityFrom time.Duration
 	// met has the nodes that have answered in top's history.
-	met map[uint32]bool
+	met    map[uint32]bool
+	spells map[uint32]spell
 }
 
 // NewJudge returns one that lets a node be away for deadAfter.
 func NewJudge(deadAfter time.Duration) *Judge {
-	return &Judge{deadAfter: deadAfter, lostAt: map[string]time.Duration{}, met: map[uint32]bool{}}
+	return &Judge{deadAfter: deadAfter, lostAt: map[string]time.Duration{}, met: map[uint32]bool{}, spells: map[uint32]spell{}}
 }
 
 // See takes a sighting of every node that is not removed. Each node must call it regularly, since any may come to decide.
 func (j *Judge) See(top *api.Topology, seen map[uint32]Sighting, now time.Duration) {
-	if top != j.top {
+	changed := top != j.top
+	if changed {
 		j.outcomes = map[string]*api.Topology{}
 	}
 	if top.History() != j.top.History() {
@@ -73,6 +79,7 @@ func (j *Judge) See(top *api.Topology, seen map[uint32]Sighting, now time.Durati
 	}
 	j.top, j.seen, j.now = top, seen, now
 	j.countHeard()
+	j.seePaces(changed)
 	lately := func(id uint32) bool { return seen[id].Away < j.deadAfter }
 	for _, n := range top.Nodes {
 		if lately(n.Id) {
@@ -131,6 +138,9 @@ func (j *Judge) Decide() (v Verdict) {
 		} else if !slices.Contains(v.Alerts, hindrance) {
 			v.Alerts = append(v.Alerts, hindrance)
 		}
+	}
+	if v.Mark == nil && topology.Has(j.top, levels.WeighedWork) {
+		v.Mark = j.reshare()
 	}
 	return v
 }

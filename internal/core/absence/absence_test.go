@@ -11,6 +11,8 @@ import (
 	"pgregory.net/rapid"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/fitness"
 	"fernmoor.example/reweave/internal/core/space"
 	"fernmoor.example/reweave/internal/core/topology"
 )
@@ -23,6 +25,7 @@ type cluster struct {
 	left   map[uint32]time.Duration // when each silent node was last heard
 	room   uint32                   // for replicas, on any node that has some
 	memory map[uint32]uint64        // of those that differ
+	relief func(node uint32) fitness.Relief
 }
 
 // newCluster has a node for each letter, which names its zone. A space is for none.
@@ -35,7 +38,7 @@ func newCluster(t rapid.TB, size int, zones string) *cluster {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &cluster{judge: NewJudge(time.Minute), top: top, left: map[uint32]time.Duration{}}
+	return &cluster{judge: NewJudge(time.Minute), top: top, left: map[uint32]time.Duration{}, relief: func(uint32) fitness.Relief { return fitness.Relief{} }}
 }
 
 func (c *cluster) lose(nodes ...uint32) {
@@ -59,7 +62,7 @@ func (c *cluster) decide() Verdict {
 		if at, silent := c.left[n.Id]; silent {
 			seen[n.Id] = Sighting{Away: c.now - at}
 		} else {
-			seen[n.Id] = Sighting{Here: true, Machine: space.Machine{MemoryBytes: cmp.Or(c.memory[n.Id], 8<<30), MostReplicas: c.room * uint32(min(c.shardsOn(n.Id), 1))}}
+			seen[n.Id] = Sighting{Here: true, Relief: c.relief(n.Id), Machine: space.Machine{MemoryBytes: cmp.Or(c.memory[n.Id], 8<<30), MostReplicas: c.room * uint32(min(c.shardsOn(n.Id), 1))}}
 		}
 	}
 	c.judge.See(c.top, seen, c.now)
@@ -72,7 +75,7 @@ func (c *cluster) pass(d time.Duration) {
 	for range d / step {
 		c.now += step
 		for v := c.decide(); v.Mark != nil; v = c.decide() {
-			c.top = topology.Mark(c.top, v.Mark.Id, v.Mark.State)
+			c.top, _ = topology.Next(c.top, control.Encode(&control.Command{Op: &control.Command_Mark{Mark: v.Mark}})) // no mark is refused
 		}
 	}
 }

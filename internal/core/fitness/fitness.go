@@ -22,6 +22,9 @@ type Observations struct {
 	// Queued is the longest that its leaders, its followers or its search have been waiting for a core.
 	Queued   time.Duration
 	Stations int
+	// By the time Now, it has had so much CPU on so many Cores. Those are 0 if it does not know.
+	Now, CPU time.Duration
+	Cores    int
 	// Weighed says that every node shares the leaders out by weight, so that this one may give up a part of them.
 	Weighed bool
 
@@ -57,6 +60,7 @@ type Assessment struct {
 	// Wait is a mean over the last few looks, and Relief what it leaves to the others because of that.
 	Wait   Wait
 	Relief Relief
+	Cores  Cores
 	// LeastRoundTrip is the network's own, with no wait in any queue.
 	LeastRoundTrip time.Duration
 	Peers          map[uint32]Peer
@@ -77,6 +81,7 @@ type Judge struct {
 	door           door
 	full           time.Duration // for how long its disk still counts as full
 	meter          meter
+	cores          coreMeter
 	pace           pace
 	crowding       crowding
 	peers          map[uint32]Peer
@@ -95,6 +100,7 @@ func (j *Judge) Assess(o *Observations, now time.Duration) *Assessment {
 	j.pace.judge(o, wait, j.meter.mean, timing.Watch+o.Held, j.started)
 
 	a := &Assessment{Started: j.started, Peers: j.peers, Lost: lostPeers(o, j.peers), Wait: j.meter.mean, Relief: j.pace.Relief, LeastRoundTrip: slices.Min(j.meter.trips[:])}
+	a.Cores = j.cores.measure(o, a.Wait, a.Relief)
 	a.Door, a.Mustering = j.door.judge(o, passed), j.muster.judge(o, passed)
 	if a.Mustering {
 		a.Door = Shut

@@ -1,11 +1,11 @@
 package fitness
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/timing"
 )
 
@@ -80,13 +80,16 @@ func (p *pace) judge(o *Observations, now, mean Wait, elapsed time.Duration, sta
 	if p.Steps < allSteps && foundLate(o.ID, o.Alive, 0) {
 		p.giveUp(allSteps, cause)
 	}
-	usual, known := p.usualWait(o.Alive, cause)
+	usual, known := p.usualWait(o, cause, math.MaxInt64)
 	limit := max(timing.Late, lateFactor*usual.Longest())
 	// A node that starts has its log to replay, which says nothing of its pace.
 	if known && now.Longest() > limit && (started || cause != api.Resource_RESOURCE_CPU) {
 		p.late, p.troubled, p.well = p.late+elapsed, p.troubled+elapsed, max(0, p.well-leastProbation*elapsed/stepAfter)
-		// When the whole network slows down, the peers' good news is still on its way.
-		if p.late >= stepAfter && p.troubled >= now.Link/tripsInWait+3*timing.Watch {
+		if p.late < stepAfter {
+			return
+		}
+		// When the whole network slows down, the peers' good news is still on its way. It counts only if it was sent after the trouble began.
+		if usual, known = p.usualWait(o, cause, p.troubled-3*timing.Watch); known && now.Longest() > lateFactor*usual.Longest() {
 			p.stepDown(o, cause, now.Longest())
 		}
 		return
@@ -109,10 +112,10 @@ func (p *pace) judge(o *Observations, now, mean Wait, elapsed time.Duration, sta
 // usualWait returns a wait that most of the peers are within, if they could take this node's work.
 // Work that is short of CPU needs two that have given up no more than this node. Otherwise one busy shard
 // would drive out each node in turn, or the last of them would be left with everything.
-func (p *pace) usualWait(alive map[uint32]*control.Beacon, cause api.Resource) (usual Wait, known bool) {
+func (p *pace) usualWait(o *Observations, cause api.Resource, longestTrip time.Duration) (usual Wait, known bool) {
 	var waits []Wait
-	for _, peer := range alive {
-		if !peer.Unfit && (cause != api.Resource_RESOURCE_CPU || peer.Relief.GetSteps() <= p.Steps) {
+	for id, peer := range o.Alive {
+		if !peer.Unfit && o.RoundTrips[id] <= longestTrip && (cause != api.Resource_RESOURCE_CPU || peer.Relief.GetSteps() <= p.Steps) {
 			waits = append(waits, WaitOf(peer))
 		}
 	}
@@ -121,7 +124,7 @@ func (p *pace) usualWait(alive map[uint32]*control.Beacon, cause api.Resource) (
 	}
 	most := (len(waits) - 1) / 2
 	if cause == api.Resource_RESOURCE_CPU {
-		most = max(len(alive)/2, 1)
+		most = max(len(o.Alive)/2, 1)
 	}
 	within := func(part func(Wait) time.Duration) time.Duration {
 		slices.SortFunc(waits, func(a, b Wait) int { return int(part(a) - part(b)) })

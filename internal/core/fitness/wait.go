@@ -17,6 +17,9 @@ type Wait struct{ CPU, Disk, Link time.Duration }
 // A report waits for the sync that is under way and then for its own. It travels to its leader, and then to a follower.
 const syncsInWait, tripsInWait = 2, 2
 
+// FailedDisk is the wait from which a disk counts as failed: its syncs then take as long as a leader waits for a commit.
+const FailedDisk = syncsInWait * timing.CommitWait
+
 // Longest returns the largest part. The parts overlap, so their sum would say too much.
 func (w Wait) Longest() time.Duration { return max(w.CPU, w.Disk, w.Link) }
 

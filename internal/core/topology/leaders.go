@@ -18,13 +18,13 @@ func Leaders(t *api.Topology, alive func(node uint32) bool) []uint32 {
 
 // WeighedLeaders returns the node that should lead each group, by group number; 0 where no holder has any weight.
 //
-// Live shards' leaders are in proportion to the weights, as nearly as the placement allows. With
+// Live shards' leaders are in proportion to the weights and the nodes' shares, as nearly as the placement allows. With
 // equal weights each group's first node leads, and the search starts from
 // there, so a death moves little more than the dead node's own leaderships.
 func WeighedLeaders(t *api.Topology, weigh func(node uint32) int) []uint32 {
 	living, fit, weight := map[uint32]bool{}, map[uint32]bool{}, map[uint32]int{}
 	for _, n := range t.Nodes {
-		weight[n.Id] = weigh(n.Id)
+		weight[n.Id] = weigh(n.Id) * Share(n)
 		living[n.Id] = n.State != removed && weight[n.Id] > 0
 		fit[n.Id] = living[n.Id] && n.State == active
 	}
@@ -71,11 +71,6 @@ type election struct {
 	weight  map[uint32]int
 }
 
-// gains reports whether a leadership's move lowers the sum of load² / weight. Between equals, that takes a difference of two.
-func (e *election) gains(from, to uint32) bool {
-	return (2*e.load[to]+1)*e.weight[from] < (2*e.load[from]-1)*e.weight[to]
-}
-
 func (e *election) appoint(g int, node uint32) {
 	e.load[e.leaders[g]]--
 	e.load[node]++
@@ -110,7 +105,7 @@ func (e *election) relieve(from uint32) bool {
 	var to uint32
 	rank := func(n uint32) []int { return []int{reached[n].cost, e.load[n], int(n)} }
 	for node := range reached {
-		if e.gains(from, node) && (to == 0 || slices.Compare(rank(node), rank(to)) < 0) {
+		if evens(e.load[from], e.weight[from], e.load[node], e.weight[node]) && (to == 0 || slices.Compare(rank(node), rank(to)) < 0) {
 			to = node
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 )
 
 // maxBytes, about 70,000 revocations, fits an entry and a gRPC message.
@@ -18,7 +19,9 @@ func Next(now *api.Topology, body []byte) (*api.Topology, error) {
 	if err := command.UnmarshalVT(body); err != nil {
 		return nil, err
 	}
-	if mark := command.GetMark(); mark != nil {
+	if mark := command.GetMark(); mark != nil && mark.State == api.NodeState_NODE_STATE_UNSPECIFIED && Has(now, levels.WeighedWork) {
+		return Spare(now, mark.Id, mark.SparedQuarters), nil
+	} else if mark != nil {
 		return Mark(now, mark.Id, mark.State), nil
 	}
 	if level := command.GetRaise(); level != 0 {

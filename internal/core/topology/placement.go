@@ -11,7 +11,7 @@ import (
 // aims, each giving way to those before it:
 //
 //  1. A group spans as many zones as it can, and has as few replicas in any one as it can.
-//  2. Nodes hold equally many shards.
+//  2. Nodes hold shards in proportion to their shares.
 //  3. Few replicas move.
 //  4. Any two nodes share few groups, so a dead node's load spreads widely.
 //
@@ -204,20 +204,23 @@ func (p *placer) fill(g int) {
 			if p.before[g][len(p.now[g]):].has(node) {
 				copies = 0
 			}
-			best.consider(g, slot, node, [3]int{copies, p.load[node], p.company(g, slot, node)})
+			best.consider(g, slot, node, [3]int{copies, p.burden(node), p.company(g, slot, node)})
 		}
 		best.take(p)
 	}
 }
 
-// levelOnce moves one replica to a node that holds at least two fewer, if it
+// burden is a node's load for its share. Every share divides the factor.
+func (p *placer) burden(node int) int { return p.load[node] * 12 / Share(p.nodes[node]) }
+
+// levelOnce moves one replica to a node that holds fewer for its share, if it
 // can. Moving a replica that has not been copied yet is free, so that goes first.
 func (p *placer) levelOnce() bool {
 	var best choice
 	for g, m := range p.now {
 		for slot, from := range m {
 			for _, to := range p.usable {
-				if from == vacant || p.load[from] < p.load[to]+2 || !p.fits(g, slot, to) {
+				if from == vacant || !evens(p.load[from], Share(p.nodes[from]), p.load[to], Share(p.nodes[to])) || !p.fits(g, slot, to) {
 					continue
 				}
 				copies := 0
@@ -229,7 +232,7 @@ func (p *placer) levelOnce() bool {
 				}
 				// A group that changes in one slot only keeps a majority with its data.
 				crowding := p.company(g, slot, to) - p.company(g, slot, from) + len(p.now)*p.newcomers(g)*max(copies, 0)
-				best.consider(g, slot, to, [3]int{copies, p.load[to] - p.load[from], crowding})
+				best.consider(g, slot, to, [3]int{copies, p.burden(to) - p.burden(from), crowding})
 			}
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/fitness"
 	"fernmoor.example/reweave/internal/core/topology"
 )
 
@@ -36,6 +37,8 @@ type Report struct {
 	Consumers []Consumer `json:"consumers"`
 	Totals    Totals     `json:"totals"`
 	Margin
+	// Room is how many times its present load the cluster could take at least, with any one node down. It is 0 if none may fail, or that is unknown.
+	Room float64 `json:"room_with_one_down"`
 	// Level is that of the formats which the cluster has taken up.
 	Level uint32 `json:"level"`
 	// CrowdedZones are those whose loss would stop some groups.
@@ -62,7 +65,8 @@ type Node struct {
 	ID      uint32 `json:"id"`
 	Address string `json:"address"`
 	Zone    string `json:"zone"`
-	// State is up, not ready, draining, slow or down. A slow node runs, but gave no status in time.
+	// State is up, not ready, draining, weak, slow or down. A weak node has given up some of its leaders.
+	// A slow one has given up all, has a disk that counts as failed, or runs but gave no status in time.
 	State              string    `json:"state"`
 	Error              string    `json:"error,omitempty"`
 	Version            string    `json:"version"`
@@ -75,6 +79,9 @@ type Node struct {
 	DiskFreeBytes      uint64    `json:"disk_free_bytes"`
 	DiskTotalBytes     uint64    `json:"disk_total_bytes"`
 	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
+	Pace               *Pace     `json:"pace,omitempty"`
+	// ReplicaShare is under 1 for a node that holds fewer replicas than the others, since it has long been slow.
+	ReplicaShare float64 `json:"replica_share"`
 }
 
 // Consumer is a registered consumer.
@@ -105,6 +112,8 @@ func Assess(status *api.ClusterStatus, now time.Time) Report {
 	slices.SortFunc(r.Nodes, func(a, b Node) int { return cmp.Compare(a.ID, b.ID) })
 
 	r.Shards, r.Margin = shardsOf(r.Groups, status), marginOf(r.Groups, status.Topology)
+
+	r.Room = roomOf(r.Nodes, r.Margin, status.Topology)
 
 	r.Totals, r.Consumers = totalsOf(status), consumersOf(r.Groups)
 	for i, c := range r.Consumers {
@@ -139,10 +148,10 @@ func consumersOf(groups []Group) []Consumer {
 	return all
 }
 
-// OfNodes leaves out the problems of meters, stations and consumers, an upgrade that is under way, and zones:
+// OfNodes leaves out the problems of meters, stations and consumers, an upgrade that is under way, zones and weak nodes:
 // what is left is a reason to stop no node.
 func (r Report) OfNodes() Report {
-	r.Problems = slices.DeleteFunc(slices.Clone(r.Problems), func(p Problem) bool { return p.Traffic || p.Upgrade || p.Kind == zoneMajority })
+	r.Problems = slices.DeleteFunc(slices.Clone(r.Problems), func(p Problem) bool { return p.Traffic || p.Upgrade || p.Kind == zoneMajority || p.Kind == nodeWeak })
 	r.judge()
 	return r
 }
@@ -177,9 +186,10 @@ func nodeOf(s *api.NodeStatus, top *api.Topology) Node {
 		ID: s.Id, Address: listed.GetAddress(), Zone: listed.GetZone(), State: "up", Error: s.Error,
 		Version: s.Version, UptimeS: s.UptimeS, Replicas: len(s.Replicas), Stations: s.StationConnections,
 		ResidentBytes: s.ResidentBytes, DiskFreeBytes: s.DiskFreeBytes, DiskTotalBytes: s.DiskTotalBytes,
+		Pace: PaceOf(s), ReplicaShare: float64(topology.Share(listed)) / topology.FullShare,
 	}
 	switch {
-	case s.Slow != nil:
+	case s.Slow != nil, tooSlowToSpare(s):
 		n.State = "slow"
 	case s.Error != "":
 		n.State = "down"
@@ -187,6 +197,8 @@ func nodeOf(s *api.NodeStatus, top *api.Topology) Node {
 		n.State = "draining"
 	case !s.Ready:
 		n.State = "not ready"
+	case reliefOf(s).Weight() < fitness.FullWeight:
+		n.State = "weak"
 	}
 	if s.Error == "" {
 		n.Level = s.Level

@@ -7,9 +7,9 @@ import (
 	"fernmoor.example/reweave/api"
 )
 
-// linksCut names the nodes that answer, yet do not hear each other.
+// linksCut names the nodes that answer, yet do not hear each other. One that is starved of CPU is late on sound links.
 func linksCut(status *api.ClusterStatus) []Problem {
-	up := slices.DeleteFunc(slices.Clone(status.Nodes), func(n *api.NodeStatus) bool { return n.Error != "" })
+	up := slices.DeleteFunc(slices.Clone(status.Nodes), func(n *api.NodeStatus) bool { return n.Error != "" || reliefOf(n).Starved() })
 	down := func(id uint32) bool {
 		return !slices.ContainsFunc(up, func(n *api.NodeStatus) bool { return n.Id == id })
 	}

@@ -35,7 +35,7 @@ func marginOf(groups []Group, top *api.Topology) Margin {
 }
 
 // spareVoters counts, beyond a majority, the voters that could take reports together: they are current, have
-// room on their disks, and hear each other. It goes by the leader's voters and not by the placement,
+// room on their disks, are not slow, and hear each other. It goes by the leader's voters and not by the placement,
 // since a group that is growing, or has had a loss accepted, has fewer than it should.
 func spareVoters(leader uint32, views map[uint32]*api.ReplicaStatus, nodes []*api.NodeStatus) int {
 	voters := views[leader].GetVoters()
@@ -44,7 +44,7 @@ func spareVoters(leader uint32, views map[uint32]*api.ReplicaStatus, nodes []*ap
 		cutFrom := func(other *api.NodeStatus) bool {
 			return slices.Contains(n.Unheard, other.Id) || slices.Contains(other.Unheard, n.Id)
 		}
-		if slices.Contains(voters, n.Id) && isCurrent(views[n.Id]) && !n.DiskFull && !slices.ContainsFunc(able, cutFrom) {
+		if slices.Contains(voters, n.Id) && isCurrent(views[n.Id]) && !n.DiskFull && !tooSlowToSpare(n) && !slices.ContainsFunc(able, cutFrom) {
 			able = append(able, n)
 		}
 	}

@@ -110,10 +110,9 @@ func problemsOf(r Report, status *api.ClusterStatus, now time.Time) []Problem {
 	}
 	problems = append(problems, recoveryProblems(r, status.Topology, now)...)
 	for _, n := range r.Nodes {
-		if n.State == "slow" {
-			problems = append(problems, Problem{Kind: "node_slow", subject: fmt.Sprint(n.ID), State: Degraded, Details: []string{n.Error}, Risk: Safe, Data: allStored,
-				What: fmt.Sprintf("Node %d (%s) runs, but is slow to give its status, so its replicas and stations are not counted.", n.ID, n.Address),
-				Do:   "Check its load and its links, and stop no other node meanwhile."})
+		s := status.Nodes[slices.IndexFunc(status.Nodes, func(s *api.NodeStatus) bool { return s.Id == n.ID })]
+		if p, found := slowProblem(n, s); found {
+			problems = append(problems, p)
 		}
 		if n.State != "down" {
 			continue

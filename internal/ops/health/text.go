@@ -41,20 +41,20 @@ func (r Report) String() string {
 			fmt.Fprintf(&b, "\nNote: %s. %s\n", c, topology.CrowdingRemedy)
 		}
 	}
-	b.WriteString(r.note() + r.Shards.notes() + r.Spools.warning() + r.Resending.note())
+	b.WriteString(r.note() + r.paceNotes() + r.Shards.notes() + r.Spools.warning() + r.Resending.note())
 	if r.Rotation != nil {
 		fmt.Fprintf(&b, "\n%s", r.Rotation)
 	}
 
 	w := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(w, "\nNODE\tADDRESS\tZONE\tSTATE\tLEADS\tSTATIONS\tMEMORY\tDISK FREE\tUP\tVERSION\tLEVEL")
+	fmt.Fprintln(w, "\nNODE\tADDRESS\tZONE\tSTATE\tLEADS\tSTATIONS\tWAIT\tCORES\tMEMORY\tDISK FREE\tUP\tVERSION\tLEVEL")
 	for _, n := range r.Nodes {
 		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t", n.ID, report.Printable(n.Address), report.Printable(cmp.Or(n.Zone, "-")), n.State)
 		if n.Error != "" {
-			fmt.Fprintln(w, "-\t-\t-\t-\t-\t-\t-")
+			fmt.Fprintln(w, "-\t-\t-\t-\t-\t-\t-\t-\t-")
 			continue
 		}
-		fmt.Fprintf(w, "%d of %d\t%d\t%s\t%s\t%s\t%s\t%d\n", n.Leads, n.Replicas, n.Stations, humanize.Bytes(n.ResidentBytes),
+		fmt.Fprintf(w, "%d of %d\t%d\t%s\t%s\t%s\t%s\t%d\n", n.Leads, n.Replicas, n.Stations, n.columns(),
 			humanize.Bytes(n.DiskFreeBytes), time.Duration(n.UptimeS)*time.Second, report.Printable(n.Version), n.Level)
 	}
 	t := r.Totals
@@ -88,7 +88,7 @@ func (r Report) String() string {
 	if r.Shards.Sealed > 0 {
 		fmt.Fprintf(w, "Shards\t%d live, and %d that have been split\n", r.Shards.Live, r.Shards.Sealed)
 	}
-	fmt.Fprint(w, r.row())
+	fmt.Fprint(w, r.row()+r.roomRow())
 	fmt.Fprintf(w, "Level of formats\t%d\n", r.Level)
 	fmt.Fprintf(w, "Expected wrong deliveries\t%s\n", r.describe())
 	for _, c := range r.Consumers {

@@ -45,6 +45,8 @@ type Node struct {
 	ReadersMissingSplits func() []string
 	// Forwarders returns those that the node hears.
 	Forwarders func() []*api.Forwarder
+	// Memory is all that the machine has, or 0.
+	Memory uint64
 	// SpareMemory returns how much more the node could keep in memory, or nil if that is unknown.
 	SpareMemory func() *uint64
 	// MostReplicas returns how many its memory has room for, or 0 if that is unknown.

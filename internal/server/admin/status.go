@@ -125,6 +125,7 @@ func (n *Node) Status(r *api.StatusRequest) *api.NodeStatus {
 	s.FailedMicTrials = n.Replicas.FailedMICTrials()
 	s.Unheard = slices.DeleteFunc(topology.Peers(n.Layout.Get(), n.ID), n.hears)
 	s.CpuS, s.ResidentBytes = usage()
+	s.Pace = n.pace()
 	s.ReadersMissingSplits, s.Forwarders, s.SpareMemoryBytes = n.ReadersMissingSplits(), n.Forwarders(), n.SpareMemory()
 	s.HistoryIndexing, s.SecondPass = n.Historian.Indexing(), n.SecondPass.Status()
 	for h := range n.Replicas.All() {
@@ -139,6 +140,14 @@ func (n *Node) Status(r *api.StatusRequest) *api.NodeStatus {
 	}
 	n.Describe(r, s)
 	return s
+}
+
+func (n *Node) pace() *api.Pace {
+	a := n.Assessment()
+	return &api.Pace{
+		CpuWaitS: a.Wait.CPU.Seconds(), DiskWaitS: a.Wait.Disk.Seconds(), LinkWaitS: a.Wait.Link.Seconds(), Relief: a.Relief.Proto(),
+		CoresUsed: a.Cores.Used, CoresAvailable: a.Cores.Available, MemoryBytes: n.Memory,
+	}
 }
 
 func (n *Node) addDetail(s *api.NodeStatus) {
@@ -158,10 +167,6 @@ func (n *Node) addDetail(s *api.NodeStatus) {
 
 // notices are the alerts about what harms nothing yet.
 func (n *Node) notices() (alerts []string) {
-	if relief := n.Assessment().Relief; relief.Aside() && relief.Cause == api.Resource_RESOURCE_LINK {
-		alerts = append(alerts, "Its network is much slower than the other nodes', so they have taken its shards and stations. "+
-			"It takes them back when its round trips recover.")
-	}
 	if n.MemoryFull() {
 		alerts = append(alerts, "Its memory is nearly full, so the cluster takes no meters or new keys, and their frames wait for at most 72 hours. Give it more memory, or add a node.")
 	}

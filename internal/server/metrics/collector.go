@@ -22,6 +22,7 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 	s, led := c.node.led.update(c.node.status)
 	out := emitter(ch)
 	out.node(s)
+	out.pace(health.PaceOf(s))
 	out.health(c.node.health.Load())
 	out.risk(s)
 	out.groups(s)
@@ -52,11 +53,30 @@ func (e emitter) node(s *api.NodeStatus) {
 	e.counter("reweave_second_pass_reports_total", "Reports that were searched again.", float64(s.SecondPass.GetReports()))
 }
 
+func (e emitter) pace(p *health.Pace) {
+	if p == nil {
+		return
+	}
+	for cause, wait := range map[string]float64{"cpu": p.CPUWaitS, "disk": p.DiskWaitS, "link": p.LinkWaitS} {
+		slow := 0.0
+		if cause == p.Slow {
+			slow = 1
+		}
+		e.gauge("reweave_wait_seconds", "The time that a report has lately lost at this node. The longest is the node's wait.", wait, "cause", cause)
+		e.gauge("reweave_slow", "1 while this node leaves work to the others for this cause.", slow, "cause", cause)
+	}
+	e.gauge("reweave_lead_share_ratio", "The part of its leaders that this node keeps.", p.LeadShare)
+	e.gauge("reweave_cores_used", "The cores that this node has used in about the last ten seconds.", p.CoresUsed)
+	e.gauge("reweave_cores_available", "The cores that it can use. While it is short of CPU, what it really gets.", p.CoresAvailable)
+	e.gauge("reweave_memory_available_bytes", "The memory of its machine or container.", float64(p.MemoryBytes))
+}
+
 func (e emitter) health(r *health.Report) {
 	for _, c := range r.CrowdedZones {
 		e.gauge("reweave_zone_majority_groups", "Groups that the loss of this zone would stop.", float64(c.Groups), "zone", c.Zone)
 	}
 	e.gauge("reweave_failures_to_spare", "How many more nodes may fail, whichever they are, with every group still serving.", float64(r.Failures))
+	e.gauge("reweave_room_with_one_down_ratio", "How many times its present load the cluster could take at least, with any one node down. 0 if none may fail.", r.Room)
 	e.gauge("reweave_short_spools", "Stations whose spools hold under eight hours of an outage.", float64(len(r.Spools.Short())))
 	e.gauge("reweave_alerts", "Problems that reweave status lists for the whole cluster, as this node last saw it.", float64(len(r.Problems)))
 	e.gauge("reweave_nodes_answering", "The nodes whose status this one then got. Where nodes disagree, believe one that got the most.", float64(r.Answering()))

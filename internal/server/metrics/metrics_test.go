@@ -33,7 +33,7 @@ func busyNode() *Node {
 		looks++
 		totals := &api.ShardTotals{Sessions: 7, ReadingsClean: 1000 + 10*looks, Unrecoverable: []uint64{0, 3 * looks}}
 		lag := []*api.ConsumerLag{{Name: "bill\"ing\n", OldestNeeded: 1000, Confirmed: 1008, InDoubt: 3}}
-		return &api.NodeStatus{Id: 1, UptimeS: secondsAYear / 100, ExpectedWrong: 2e-6, FailedMicTrials: 1 << 30, Replicas: []*api.ReplicaStatus{
+		return &api.NodeStatus{Id: 1, UptimeS: secondsAYear / 100, ExpectedWrong: 2e-6, FailedMicTrials: 1 << 30, Pace: &api.Pace{DiskWaitS: 0.3, Relief: &api.Relief{Steps: 5, Cause: api.Resource_RESOURCE_DISK}}, Replicas: []*api.ReplicaStatus{
 			{Group: 0, Leader: 1, Ready: true, Totals: totals, Consumers: lag},
 			{Group: 1, Leader: 2, Ready: true, Totals: totals, Consumers: lag},
 			{Group: 2, Waiting: "node 3"},

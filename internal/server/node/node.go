@@ -130,6 +130,7 @@ func (n *Node) Open() (err error) {
 	steered := steering.Node{
 		ID: n.ID, Process: n.Process, Logger: n.Logger, Memory: n.Memory, MostReplicas: n.mostReplicas, MemoryFull: func() bool { return n.admin.MemoryFull() },
 		Layout: n.layout, Mesh: n.mesh, Router: n.router, Intake: n.intake, Pool: n.searcher.Pool(), Replicas: n.replicas, Metrics: n.metrics,
+		Cores: n.Cores, CPUTime: n.CPUTime,
 	}
 	steered.UseFormats(n.layout.Get())
 	n.watcher = steering.NewWatcher(steered)
@@ -143,7 +144,7 @@ func (n *Node) Open() (err error) {
 	n.admin = &admin.Node{
 		ID: n.ID, Format: n.format, Process: n.Process, Logger: n.Logger,
 		Layout: n.layout, Mesh: n.mesh, Router: n.router, Peers: others, Intake: n.intake, Historian: models, Replicas: n.replicas, SecondPass: again,
-		Days:       daybook.In(n.FS, n.Dir),
+		Days: daybook.In(n.FS, n.Dir), Memory: n.Memory,
 		Assessment: n.watcher.Assessment, PlacementAlerts: func() []string { return slices.Concat(placer.Alerts(), splitter.Alerts(), dropper.Alerts()) }, Describe: n.Network.Describe,
 		ReadersMissingSplits: n.feeds.ReadersMissingSplits, Forwarders: n.feeds.Forwarders, SpareMemory: n.spareMemory, MostReplicas: n.mostReplicas,
 	}

@@ -30,7 +30,7 @@ func (p *Peers) Status(ctx context.Context, id uint32, r *api.StatusRequest) *ap
 	case beacon == nil || p.Process.Now()-began < statusPatience:
 		return &api.NodeStatus{Id: id, Error: status.Convert(err).Message()}
 	}
-	slow := &api.SlowNode{DiskFull: beacon.DiskLow}
+	slow := &api.SlowNode{DiskFull: beacon.DiskLow, Relief: beacon.Relief}
 	for _, lead := range beacon.Leads {
 		slow.Leads = append(slow.Leads, lead.Group)
 	}

@@ -113,10 +113,10 @@ func (p *Placer) followFitness(alive map[uint32]*control.Beacon) map[uint32]int 
 
 // followAbsences marks nodes dead or active, if this node leads the metadata group.
 func (p *Placer) followAbsences(ctx context.Context, alive map[uint32]*control.Beacon) {
-	seen := map[uint32]absence.Sighting{p.ID: {Here: true, Machine: space.Machine{MemoryBytes: p.Memory, MostReplicas: p.MostReplicas()}}}
+	seen := map[uint32]absence.Sighting{p.ID: {Here: true, Relief: p.Watcher.Assessment().Relief, Machine: space.Machine{MemoryBytes: p.Memory, MostReplicas: p.MostReplicas()}}}
 	for id, peer := range p.Watcher.Assessment().Peers {
 		machine := space.Machine{MemoryBytes: alive[id].GetMemoryBytes(), MostReplicas: alive[id].GetMostReplicas()}
-		seen[id] = absence.Sighting{Here: alive[id] != nil || peer.Lost() && peer.Estranged == 0, Away: peer.Estranged, Machine: machine}
+		seen[id] = absence.Sighting{Here: alive[id] != nil || peer.Lost() && peer.Estranged == 0, Away: peer.Estranged, Relief: peer.Relief, Machine: machine}
 	}
 	p.Absences.See(p.top, seen, p.Process.Now())
 	var verdict absence.Verdict
@@ -144,7 +144,7 @@ func (p *Placer) mark(ctx context.Context, to *api.Node) {
 	p.Process.Go(func() {
 		defer p.marking.Release()
 		_, err := p.Router.Execute(ctx, topology.MetadataGroup(p.Layout.Get()), &control.Command{Op: &control.Command_Mark{Mark: to}})
-		p.Logger.Warn("marking a node", "peer", to.Id, "state", to.State.String(), "error", err)
+		p.Logger.Warn("marking a node", "peer", to.Id, "state", to.State.String(), "spared_quarters", to.SparedQuarters, "error", err)
 	})
 }
 

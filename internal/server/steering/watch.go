@@ -39,6 +39,8 @@ type Node struct {
 	MostReplicas func() uint32
 	MemoryFull   func() bool
 	Memory       uint64 // the machine's, or 0
+	Cores        int
+	CPUTime      func() time.Duration // may be nil
 
 	Layout   *layout.Layout
 	Mesh     *mesh.Mesh
@@ -191,6 +193,9 @@ func (w *Watcher) observe(top *api.Topology, held time.Duration) *fitness.Observ
 		Shards: uint32(len(live)), Detour: w.Router.HasDetour(), Replicas: w.placedReplicas(top),
 		Disk:  fitness.Disk{Full: w.Replicas.Disk().Full, Failing: health.Stalled != nil || hosted.Unreadable(w.Replicas) || hosted.ReadsHang(w.Replicas), Fsync: health.FsyncLatency, Unsynced: health.UnsyncedFor},
 		Peers: topology.Peers(top, w.ID), Alive: alive, RoundTrips: map[uint32]time.Duration{},
+	}
+	if w.CPUTime != nil {
+		o.Now, o.CPU, o.Cores = w.lastTick, w.CPUTime(), w.Cores
 	}
 	for _, group := range live {
 		if !w.Router.Reachable(group) {

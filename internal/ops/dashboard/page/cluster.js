@@ -22,15 +22,21 @@ export function showHealth(health, loads) {
   fill($("#problems"), ...health.problems.map((p) => element("li", p.risk === "losing" ? "unavailable" : p.state,
     element("span", `pill ${p.risk}`, risks[p.risk]), " ", element("b", "", p.what), " ", p.data, " ", ...prose(p.do ?? ""), ...details(p.details ?? []))));
 
-  fill($("#nodes"), table(["Node", "State", "Leads", "Acked/s", "Refused/s", "Cores", "Memory", "Disk free"], health.nodes.map((n) => {
+  fill($("#nodes"), table(["Node", "State", "Leads", "Acked/s", "Refused/s", "Wait", "Cores", "Memory", "Disk free"], health.nodes.map((n) => {
     const name = element("span", "", `${n.id}`);
     name.title = [n.address, n.zone, n.version].filter(Boolean).join(" · ");
-    const load = loads[n.id];
-    const figures = n.error ? Array(6).fill("–") : [`${n.leads} of ${n.replicas}`,
-      ...(load ? [load.acked, load.refused, load.cores].map(count) : Array(3).fill("–")),
-      bytes(n.resident_bytes), bytes(n.disk_free_bytes)];
+    const load = loads[n.id], pace = n.pace ?? {};
+    const outOf = (used, all, write) => (all ? `${write(used)} of ${write(all)}` : write(used));
+    const figures = n.error ? Array(7).fill("–") : [`${n.leads} of ${n.replicas}`,
+      ...(load ? [load.acked, load.refused].map(count) : Array(2).fill("–")),
+      n.pace ? `${Math.round(1000 * pace.wait_s)} ms${pace.slow ? ` (${pace.slow})` : ""}` : "–",
+      load ? outOf(load.cores, pace.cores_available, count) : "–",
+      outOf(n.resident_bytes, pace.memory_bytes, bytes), bytes(n.disk_free_bytes)];
     return [name, element("span", `pill ${n.state}`, n.state), ...figures];
   })));
+  const room = health.room_with_one_down;
+  $("#room").textContent = !room ? "" : room < 1 ? "With one node down, the others may not carry the present load."
+    : `With one node down, there is room for at least ${(Math.floor(10 * room) / 10).toFixed(1)} times the present load.`;
 
   fill($("#shards"), ...health.groups.filter((g) => !g.sealed || g.state !== "healthy").map((g) => {
     const cell = element("span", g.state, g.metadata ? "M" : `${g.leader || "!"}`);
