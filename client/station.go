@@ -85,6 +85,7 @@ type Station struct {
 	running      sync.WaitGroup
 	calling      sync.Mutex // held around callbacks; taken before mu
 	firstOpinion sync.Once
+	crowd        crowd
 
 	mu      sync.Mutex
 	reports map[uint64]*pending

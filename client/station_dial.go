@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"syscall"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -20,6 +21,8 @@ const (
 	redialEvery      = 500 * time.Millisecond
 	connectTimeout   = 4 * time.Second
 	handshakeTimeout = 20 * time.Second
+	// If no node of several runs, all stations dial all of them. So each is tried only once in stoppedEvery, and meets a smaller crowd as it starts.
+	stoppedEvery = 4 * time.Second
 )
 
 // search is a station's attempt to get a new link. One with no standby may start it on a
@@ -137,7 +140,7 @@ func (s *Station) race(ctx context.Context, servers []string) *link {
 		wait := time.Second
 		if started < len(servers) {
 			server := servers[started]
-			s.running.Go(func() { s.pursue(ctx, server, len(servers) == 1, ready, failed) })
+			s.running.Go(func() { s.pursue(ctx, server, len(servers), ready, failed) })
 			// Each wait is longer, since a crowd of stations that all redial at
 			// once makes healthy nodes slow too.
 			started++
@@ -158,12 +161,12 @@ func (s *Station) race(ctx context.Context, servers []string) *link {
 
 // pursue dials one server until it is ready or the race is over. It leaves out the present link's, unless that has asked
 // the station to move and is the only address, behind which a load balancer may have other nodes.
-func (s *Station) pursue(ctx context.Context, server string, only bool, ready chan<- *link, failed chan<- struct{}) {
+func (s *Station) pursue(ctx context.Context, server string, servers int, ready chan<- *link, failed chan<- struct{}) {
 	for failures, rejections := 0, 0; ; failures++ {
 		s.mu.Lock()
-		leaving := s.link != nil && s.link.server == server && (!only || !s.link.dismissed)
+		leaving := s.link != nil && s.link.server == server && (servers > 1 || !s.link.dismissed)
 		s.mu.Unlock()
-		limit := redialEvery
+		wait, busy := backoff(failures+1, redialEvery), busyError{}
 		if !leaving {
 			l, err := s.open(ctx, server)
 			if err == nil {
@@ -177,19 +180,24 @@ func (s *Station) pursue(ctx context.Context, server string, only bool, ready ch
 			if ctx.Err() != nil {
 				return
 			}
+			if errors.As(err, &busy) {
+				s.crowd.met(busy.wait)
+			}
 			s.tell(server, err)
 			rejections++
-			if errors.Is(err, errMove) || errors.As(err, new(*net.OpError)) {
+			if errors.Is(err, errMove) || errors.Is(err, busy) || errors.As(err, new(*net.OpError)) {
 				rejections = 0
 			}
 			if rejections > 20 {
-				limit = 10 * time.Second // turned away for good, it seems, and each try costs a handshake
+				wait = backoff(failures, 10*time.Second) // turned away for good, it seems, and each try costs a handshake
+			} else if errors.Is(err, syscall.ECONNREFUSED) && servers > 1 {
+				wait = backoff(3*failures+2, stoppedEvery)
 			}
 		}
 		if failures == 0 {
 			failed <- struct{}{}
 		}
-		if !sleep(ctx, backoff(failures+1, limit)) {
+		if !sleep(ctx, wait) {
 			return
 		}
 	}
@@ -197,6 +205,9 @@ func (s *Station) pursue(ctx context.Context, server string, only bool, ready ch
 
 // open returns a link whose node has said that it is ready. The link outlives ctx.
 func (s *Station) open(ctx context.Context, server string) (*link, error) {
+	if !s.crowd.await(ctx) {
+		return nil, errSilent
+	}
 	done, err := s.awaitHandshake(ctx, server)
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/pki"
@@ -39,5 +40,21 @@ func TestSharedGatewaysTakeTurnsAtASilentNodeAndAllReachAnother(t *testing.T) {
 	}
 	if n := len(dialled.all()); n >= gateways {
 		t.Errorf("the silent node has been dialled %d times", n)
+	}
+}
+
+func TestAStationStaysAwayForAsLongAsANodeAsks(t *testing.T) {
+	const wait = 1500 * time.Millisecond // far more than it would by itself
+	n := newFakeNode(t)
+	s := must(NewStation(credentialFor("station:0000000000000001", n), StationOptions{}))
+	defer s.Close()
+	conn := must(n.Accept())
+	must(conn.Read(make([]byte, 4096)))
+	asked := time.Now()
+	must(conn.Write(api.Busy(wait)))
+	n.serveStations(Framed, func(*api.ReportBatch) *api.Receipt { return nil })
+	check(t, s.WaitConnected(deadline(t)))
+	if took := time.Since(asked); took < wait {
+		t.Errorf("it was back after %v", took)
 	}
 }

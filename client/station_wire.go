@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
@@ -28,6 +29,11 @@ type wire interface {
 type TurnedAwayError string
 
 func (e TurnedAwayError) Error() string { return string(e) }
+
+// busyError is a node's answer in place of a handshake.
+type busyError struct{ wait time.Duration }
+
+func (busyError) Error() string { return "the node has no room for more stations just now" }
 
 // nextReceipt overwrites r, and turns a node's last word into an error.
 func nextReceipt(w wire, r *api.Receipt) error {
@@ -54,6 +60,9 @@ func (t Transport) open(ctx context.Context, conn net.Conn, credential *Credenti
 	}
 	secure := tls.Client(conn, credential.ClientTLS(api.StationProtocol))
 	if err := secure.Handshake(); err != nil {
+		if wait, busy := api.BusyFor(err); busy {
+			return nil, busyError{wait}
+		}
 		return nil, err
 	}
 	if secure.ConnectionState().NegotiatedProtocol != api.StationProtocol {

@@ -24,22 +24,28 @@ func Overlapping(ctx context.Context, dialer *net.Dialer, address string, interv
 	defer cancel()
 	ended, over := make(chan attempt), make(chan struct{})
 	defer close(over)
-	for {
-		go func() {
-			began := time.Now()
-			conn, err := sharing.DialContext(ctx, "tcp", address)
-			select {
-			case ended <- attempt{conn, time.Since(began), err}:
-			case <-over:
-				if err == nil {
-					_ = conn.Close()
-				}
+	try := func() {
+		began := time.Now()
+		conn, err := sharing.DialContext(ctx, "tcp", address)
+		select {
+		case ended <- attempt{conn, time.Since(began), err}:
+		case <-over:
+			if err == nil {
+				_ = conn.Close()
 			}
-		}()
+		}
+	}
+	go try()
+	for {
+		due := time.Now().Add(interval)
 		select {
 		case first := <-ended:
 			return first.conn, first.took, first.err
 		case <-time.After(interval):
+		}
+		// A process that is held up may have an answer lying unread, and more attempts would hold it up further.
+		if time.Since(due) < interval/10 {
+			go try()
 		}
 	}
 }

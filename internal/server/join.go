@@ -33,13 +33,13 @@ type doorman struct {
 	seeking, inviting atomic.Bool
 }
 
-// invite wraps a tls.Config's GetConfigForClient.
-func (d *doorman) invite(own *pki.Credential, usual func(*tls.ClientHelloInfo) (*tls.Config, error)) func(*tls.ClientHelloInfo) (*tls.Config, error) {
+// invite returns a tls.Config's GetConfigForClient.
+func (d *doorman) invite(own *pki.Credential) configForClient {
 	return func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if slices.Contains(hello.SupportedProtos, joinProtocol) && d.inviting.Swap(false) {
 			return own.ServerTLS(joinProtocol), nil
 		}
-		return usual(hello)
+		return nil, nil
 	}
 }
 

@@ -41,8 +41,9 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 
 	config := s.Credential.ServerTLS(api.StationProtocol, mesh.Protocol, lastMesh, node.SnapshotProtocol, "h2")
 	config.DynamicRecordSizingDisabled = true
-	config.GetConfigForClient = s.refuseOtherHistories(s.doorman.invite(s.Credential, newHandshakeLimiter(s.node.Load().Mustered()).pass))
-	handshakes, complaint := make(chan struct{}, min(maxHandshakes, openFiles()/16)), &rate.Sometimes{Interval: time.Minute}
+	lobby := newLobby(min(maxHandshakes, openFiles()/16), s.node.Load().Mustered(), s.node.Load().Intake().Door)
+	config.GetConfigForClient = lobby.pass(s.refuseOtherHistories(s.doorman.invite(s.Credential)))
+	complaint := &rate.Sometimes{Interval: time.Minute}
 	for ctx.Err() == nil {
 		raw, err := listener.Accept()
 		if err != nil {
@@ -52,14 +53,11 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 			}
 			continue
 		}
-		handshakes <- struct{}{}
+		visitor := lobby.enter(raw)
 		go func() {
 			w := watched{intake.NewSocket(raw), s.gate}
 			conn := tls.Server(w, config)
-			shaking, cancel := context.WithTimeout(ctx, handshakeTimeout)
-			err := conn.HandshakeContext(shaking)
-			cancel()
-			<-handshakes
+			err := lobby.shake(ctx, visitor, conn)
 			if err == nil {
 				err = s.serveConn(ctx, w, conn, calls)
 			} else if id, ok := expired(err); ok {

@@ -22,6 +22,13 @@ const (
 )
 
 func TestMain(m *testing.M) {
+	if spec := os.Getenv(crowdVariable); spec != "" {
+		if err := beCrowd(spec); err != nil {
+			fmt.Fprintln(os.Stderr, err)
+			os.Exit(1)
+		}
+		return
+	}
 	_ = flag.Set("test.parallel", "1000") // the queue decides, unless the command line sets a limit
 	flag.Parse()
 	if attached() && flag.Lookup("test.run").Value.String() == "" {

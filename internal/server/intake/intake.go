@@ -152,6 +152,9 @@ func (in *Intake) SetDoor(door fitness.Door) {
 	}
 }
 
+// Door returns what SetDoor was last given.
+func (in *Intake) Door() fitness.Door { return fitness.Door(in.door.Load()) }
+
 // SetBarred tells every station, if the list of barred nodes has grown.
 func (in *Intake) SetBarred(barred []*api.Revocation) {
 	if len(barred) <= len(*in.barred.Swap(&barred)) {

@@ -17,7 +17,7 @@ func (in *Intake) SetRoundTrip(trip time.Duration) { in.roundTrip.Store(int64(tr
 // reports in flight already, if it does not.
 func (in *Intake) pressure(ahead int, backlog bool) api.RefusalReason {
 	switch {
-	case fitness.Door(in.door.Load()) == fitness.Shut:
+	case in.Door() == fitness.Shut:
 		return api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE
 	case !in.gauge.Allows(ahead, in.Streams(), backlog):
 		return api.RefusalReason_REFUSAL_REASON_OVERLOADED

@@ -72,7 +72,7 @@ type stream struct {
 // for its end as a gRPC status. The caller must call leave.
 func (in *Intake) open(ctx context.Context, from Source, wake chan struct{}, send func(*api.Receipt) error) (*stream, context.Context, error) {
 	pauses := in.countPauses() // before the station may send
-	shut, barred := fitness.Door(in.door.Load()) != fitness.Open, *in.barred.Load()
+	shut, barred := in.Door() != fitness.Open, *in.barred.Load()
 	lengths := in.lengths.Load()
 	hello := &api.Receipt{
 		Move: shut, Servers: in.cfg.Servers(), SameZone: in.cfg.SameZone(), Barred: barred, ReadingBytes: lengths.readingBytes,
