@@ -31,6 +31,7 @@ type glimpses struct {
 	// Scratch for one address.
 	senders   []infer.Sender
 	copies    []repair.Copy
+	frames    [][]byte
 	candidate control.Candidate
 	request   control.Candidates
 }
@@ -38,6 +39,7 @@ type glimpses struct {
 type damagedCopy struct {
 	report record.Report
 	addr   frame.NwkAddr
+	noise  bool  // it looks like that
 	before int32 // as in glimpses.newest, for the last one at its address
 }
 
@@ -49,7 +51,7 @@ func (g *glimpses) noteDamaged(u shown, reason api.Reason) {
 		return
 	}
 	g.reports = append(g.reports, u.report...)
-	g.damaged = append(g.damaged, damagedCopy{g.reports[len(g.reports)-len(u.report):], u.addr, g.newest[u.addr]})
+	g.damaged = append(g.damaged, damagedCopy{g.reports[len(g.reports)-len(u.report):], u.addr, reason == api.Reason_REASON_NOISE, g.newest[u.addr]})
 	g.newest[u.addr] = int32(len(g.damaged))
 }
 
@@ -94,9 +96,6 @@ func (g *glimpses) warm(batch []damagedCopy) {
 
 // rebuild fills in the request, if it finds the frame of the copies at one address.
 func (g *glimpses) rebuild(newest damagedCopy) bool {
-	if g.senders = g.appendSenders(g.senders[:0], newest.addr, len(newest.report.Frame()), g.scopeOf(newest.report, false), true); len(g.senders) == 0 {
-		return false
-	}
 	reports := append(make([]record.Report, 0, repair.MaxCopies), newest.report)
 	for at := newest.before; at > 0 && len(reports) < cap(reports); at = g.damaged[at-1].before {
 		if r := g.damaged[at-1].report; len(r.Frame()) == len(newest.report.Frame()) && !slices.ContainsFunc(reports, func(o record.Report) bool { return o.Station() == r.Station() }) {
@@ -104,9 +103,20 @@ func (g *glimpses) rebuild(newest damagedCopy) bool {
 		}
 	}
 	slices.Reverse(reports)
-	g.copies = g.copies[:0]
+	g.copies, g.frames = g.copies[:0], g.frames[:0]
 	for _, r := range reports {
-		g.copies = append(g.copies, repair.Copy{Frame: r.Frame(), SF: r.SF()})
+		g.copies, g.frames = append(g.copies, repair.Copy{Frame: r.Frame(), SF: r.SF()}), append(g.frames, r.Frame())
+	}
+	// A copy that looks like a meter's is nearly always that of the only one at its address.
+	scope := g.scopeOf(newest.report, false)
+	only, alone := g.onlyMeterAt(newest.addr)
+	rows := []table.Row{only}
+	if !alone || newest.noise {
+		_, rows = g.sift(newest.addr, scope, g.frames...)
+	}
+	g.senders = g.senders[:0]
+	for _, r := range rows {
+		g.senders = g.appendSender(g.senders, r, len(newest.report.Frame()), scope, true)
 	}
 	m := g.picker.PickNear(infer.Match{}, g.copies, g.senders)
 	if !m.Certain() {

@@ -34,37 +34,54 @@ func (s *searches) countersAt(layout *frame.Layout, addr frame.NwkAddr, station 
 	return all
 }
 
-// sendersAt returns the meters at an address that may have sent a report's frame. Unless it is plain,
-// those are only the ones whose next reading can be predicted. The result shares nothing with the shard.
+// sendersAt returns the meters at an address that may have sent a report's frame. Unless it is plain, those are only
+// the ones whose next reading can be predicted, or the one that it is certainly like. The result shares nothing with the shard.
 func (s *searches) sendersAt(addr frame.NwkAddr, r record.Report, scope scope, foreign bool) []infer.Sender {
-	var space [4]infer.Sender
-	var senders []infer.Sender
+	var space [8]infer.Sender
+	senders, size := space[:0], len(r.Frame())
 	if s.layoutOf(r).IsStandard() {
-		senders = s.appendPlainSenders(space[:0], addr, len(r.Frame()), scope)
-	} else {
-		senders = s.appendSenders(space[:0], addr, len(r.Frame()), scope, foreign)
+		return append([]infer.Sender(nil), s.appendPlainSenders(senders, addr, size, scope)...)
+	}
+	if s.Models == nil || s.shard.Traces.Count() == 0 {
+		return nil
+	}
+	if _, alone := s.onlyMeterAt(addr); !alone {
+		if best, rows := s.sift(addr, scope, r.Frame()); best == certainlyLike {
+			senders = s.appendSender(senders, rows[0], size, scope, foreign)
+		}
+	}
+	if len(senders) == 0 {
+		for row := range s.shard.Sessions.FindNwkAddr(addr) {
+			senders = s.appendSender(senders, row, size, scope, foreign)
+		}
 	}
 	return append([]infer.Sender(nil), senders...)
 }
 
-// appendSenders appends those whose frames of some size are not plain.
-func (t *term) appendSenders(senders []infer.Sender, addr frame.NwkAddr, size int, scope scope, foreign bool) []infer.Sender {
-	if t.Models == nil || t.shard.Traces.Count() == 0 {
+// onlyMeterAt reports whether an address has just one session, and returns that.
+func (t *term) onlyMeterAt(addr frame.NwkAddr) (row table.Row, alone bool) {
+	for r := range t.shard.Sessions.FindNwkAddr(addr) {
+		if alone {
+			return 0, false
+		}
+		row, alone = r, true
+	}
+	return row, alone
+}
+
+// appendSender appends a meter once for each way in which it sends predictable frames of some size that are not plain.
+func (t *term) appendSender(senders []infer.Sender, r table.Row, size int, scope scope, foreign bool) []infer.Sender {
+	m := t.shard.Sessions.At(r)
+	if !m.Usable() {
 		return senders
 	}
-	for r := range t.shard.Sessions.FindNwkAddr(addr) {
-		m := t.shard.Sessions.At(r)
-		if !m.Usable() {
-			continue
-		}
-		var space [sessions.MostWays]*frame.Layout
-		for _, layout := range t.shard.Sessions.Ways().AppendLayouts(space[:0], m, size) {
-			if trace, model := t.historyOf(r, m, layout.ReadingLen()); model != nil {
-				senders = append(senders, infer.Sender{
-					Layout: layout, Session: m.ID(), Addr: m.Addr(), Next: m.Next(), AppKey: m.AppSKey(),
-					Trace: trace, Model: model, Usual: m.Usual().Header(), Elsewhere: t.elsewhere(scope, m, len(trace), foreign),
-				})
-			}
+	var space [sessions.MostWays]*frame.Layout
+	for _, layout := range t.shard.Sessions.Ways().AppendLayouts(space[:0], m, size) {
+		if trace, model := t.historyOf(r, m, layout.ReadingLen()); model != nil {
+			senders = append(senders, infer.Sender{
+				Layout: layout, Session: m.ID(), Addr: m.Addr(), Next: m.Next(), AppKey: m.AppSKey(),
+				Trace: trace, Model: model, Usual: m.Usual().Header(), Elsewhere: t.elsewhere(scope, m, len(trace), foreign),
+			})
 		}
 	}
 	return senders
@@ -109,14 +126,9 @@ func (s *searches) appendPlainSenders(senders []infer.Sender, addr frame.NwkAddr
 
 // historyOf returns a copy of a session's trace of one length, and its model if it can be predicted.
 func (t *term) historyOf(r table.Row, m record.Session, readingLen int) (history.Trace, *history.Model) {
-	kind, ok := t.shard.Sessions.Ways().TraceKind(m, readingLen)
-	if !ok || !t.Models.Predicts(kind) {
+	trace := t.predictableTrace(r, m, readingLen)
+	if trace == nil {
 		return nil, nil
 	}
-	place, found := t.shard.Traces.Find(r, readingLen)
-	if !found {
-		return nil, nil
-	}
-	trace, _, _ := t.shard.Traces.At(place)
-	return slices.Clone(trace), t.Models.For(kind, trace)
+	return slices.Clone(trace), t.Models.For(t.sieve.kind, trace)
 }

@@ -45,6 +45,7 @@ type term struct {
 	room      admit.Window
 	recent    recent
 	homes     homes
+	sieve     sieve
 	drift     drift
 	aftermath aftermath
 	troubled  troubled

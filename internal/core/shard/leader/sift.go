@@ -1,0 +1,160 @@
+package leader
+
+import (
+	"math"
+	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/history"
+	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// A meter's next reading is mostly like its last. So under the right key stream a copy is nearer to that reading than chance
+// allows, and a few blocks of AES tell which meter at an address sent it. Preparing a model for each would take five times as long.
+//
+// The sift knows nothing of a meter that has missed many readings, or whose readings change wholly. So whoever takes its word
+// that no meter sent a copy must have a way back: the search for a glimpse, and the probes of the lobby for the search.
+
+// A resemblance is that of some copies to what a meter would send.
+type resemblance uint8
+
+const (
+	unlike resemblance = iota
+	// untold is for a meter that history cannot predict.
+	untold
+	like
+	certainlyLike
+)
+
+const (
+	// A stranger is like a meter under one counter in 740, by likeDeviations.
+	likeDeviations = 3
+	// siftedCounters cover a meter that has missed two readings.
+	siftedCounters = 3
+)
+
+// sieve has the copies that are being sifted, which all have one size.
+type sieve struct {
+	frames  [][]byte
+	layout  *frame.Layout // of the ciphers
+	ciphers [repair.MaxCopies][]byte
+	// likeBits and certainBits are the most that may differ from a reading.
+	likeBits, certainBits int
+	kind                  history.Kind // the last that was found predictable
+	passed                []table.Row
+	// strangers has the hashes of some copies that every meter was unlike, since the search asks again right after the glimpse.
+	strangers [1 << 10]uint64
+}
+
+// sift returns the best resemblance of any meter at an address to some copies. It also returns the meter
+// that is certainly like them, or else all that are like them, in a slice that is valid until the next call.
+func (t *term) sift(addr frame.NwkAddr, scope scope, frames ...[]byte) (best resemblance, rows []table.Row) {
+	s := &t.sieve
+	if hash := xxhash.Sum64(frames[0]); len(frames) == 1 && *s.stranger(hash) == hash {
+		return unlike, nil
+	}
+	s.frames, s.layout, s.kind, s.passed = append(s.frames[:0], frames...), nil, history.Kind{}, s.passed[:0]
+	defer clear(s.frames)
+	for r := range t.shard.Sessions.FindNwkAddr(addr) {
+		one := t.resemblanceOf(r, scope)
+		if best = max(best, one); one == certainlyLike {
+			return best, append(s.passed[:0], r)
+		} else if one == like {
+			s.passed = append(s.passed, r)
+		}
+	}
+	for i := 0; i < len(frames) && best == unlike && s.layout != nil; i++ {
+		hash := xxhash.Sum64(frames[i])
+		*s.stranger(hash) = hash
+	}
+	return best, s.passed
+}
+
+func (s *sieve) stranger(hash uint64) *uint64 { return &s.strangers[hash%uint64(len(s.strangers))] }
+
+func (t *term) resemblanceOf(r table.Row, scope scope) (best resemblance) {
+	s, m := &t.sieve, t.shard.Sessions.At(r)
+	if !m.Usable() {
+		return unlike
+	}
+	var space [sessions.MostWays]*frame.Layout
+	for _, layout := range t.shard.Sessions.Ways().AppendLayouts(space[:0], m, len(s.frames[0])) {
+		trace := t.predictableTrace(r, m, layout.ReadingLen())
+		if trace == nil {
+			best = max(best, untold)
+			continue
+		}
+		s.readAs(layout)
+		stream, next := (&frame.Session{Addr: m.Addr(), AppSKey: m.AppSKey()}).KeyStream(1), m.Next()
+		if best = max(best, s.compare(stream, trace, next, siftedCounters)); best == certainlyLike {
+			break
+		}
+		// These are the other counters that elsewhere calls likely.
+		for _, mark := range t.shard.Bookmarks.Of(m.ID(), len(trace)) {
+			best = max(best, s.compare(stream, mark, next+uint32(1-mark.Gap(next)), 2))
+		}
+		if scope.leap > 0 {
+			best = max(best, s.compare(stream, trace, next+scope.leap-1, 3))
+		}
+	}
+	return best
+}
+
+// predictableTrace returns nil unless a session has a trace of some length, and there are models of its kind, which it leaves in t.sieve. The trace lies in the shard.
+func (t *term) predictableTrace(r table.Row, m record.Session, readingLen int) history.Trace {
+	kind, ok := t.shard.Sessions.Ways().TraceKind(m, readingLen)
+	if !ok || kind != t.sieve.kind && (t.Models == nil || !t.Models.Predicts(kind)) {
+		return nil
+	}
+	t.sieve.kind = kind
+	place, found := t.shard.Traces.Find(r, readingLen)
+	if !found {
+		return nil
+	}
+	trace, _, _ := t.shard.Traces.At(place)
+	return trace
+}
+
+func (s *sieve) readAs(layout *frame.Layout) {
+	if s.layout == layout {
+		return
+	}
+	for i, data := range s.frames {
+		s.ciphers[i] = layout.AppendCipher(s.ciphers[i][:0], data)
+	}
+	mean := float64(4 * layout.ReadingLen())
+	deviation := math.Sqrt(mean / 2)
+	s.layout, s.likeBits, s.certainBits = layout, int(math.Floor(mean-likeDeviations*deviation)), int(math.Floor(mean-history.Certain*deviation))
+}
+
+// compare tries some counters in a row.
+func (s *sieve) compare(stream *frame.KeyStream, trace history.Trace, from, count uint32) (best resemblance) {
+	var space [frame.MaxReadingLen]byte
+	for fcnt := from; fcnt != from+count; fcnt++ {
+		expected := space[:copy(space[:], trace.Last())]
+		stream.XOR(expected, fcnt)
+		for _, cipher := range s.ciphers[:len(s.frames)] {
+			if differing := bitsApart(cipher, expected); differing <= s.certainBits {
+				return certainlyLike
+			} else if differing <= s.likeBits {
+				best = like
+			}
+		}
+	}
+	return best
+}
+
+func bitsApart(a, b []byte) (n int) {
+	for ; len(a) >= 8 && len(b) >= 8; a, b = a[8:], b[8:] {
+		n += bits.OnesCount64(le.Uint64(a) ^ le.Uint64(b))
+	}
+	for i := range a {
+		n += bits.OnesCount8(a[i] ^ b[i])
+	}
+	return n
+}
