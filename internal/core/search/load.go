@@ -12,8 +12,7 @@ import (
 // is worth it while there is CPU to spare. Otherwise the leaders keep each copy back until its
 // siblings have come, and it is searched once. The short wait saves three quarters of what the long one does.
 //
-// The longer wait also leaves out the foreign copies that are alone at their
-// address. They cost ten times as much for each reading as the rest.
+// The longer wait also keeps all faint copies in the lobby. They cost ten times as much for each reading as the rest.
 var paces = [...]leader.Pace{
 	admit.Calm:   {},
 	admit.Batch:  {Wait: 100 * time.Millisecond},
@@ -22,7 +21,14 @@ var paces = [...]leader.Pace{
 }
 
 // Pace returns what the pool asks of leaders.
-func (p *Pool) Pace() leader.Pace { return paces[p.cfg.Level()] }
+// With no history and CPU to spare, it takes faint copies whatever they bring. They are then
+// cheap, and most of what they help to find is found by their gatherer, whose accounts are its own.
+func (p *Pool) Pace() leader.Pace {
+	level := p.cfg.Level()
+	pace := paces[level]
+	pace.Probing = !p.prices.faint.solvent() && (level > admit.Calm || p.cfg.Predicts())
+	return pace
+}
 
 // Wait returns how long the next Quick search had waited, when a worker last looked.
 func (p *Pool) Wait() time.Duration { return time.Duration(p.wait.Load()) }

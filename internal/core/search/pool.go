@@ -69,6 +69,7 @@ type Copy struct {
 	referred     bool
 	sampled      bool // it may become a lesson
 	plain        bool
+	faint        bool   // it would be in the lobby, had the price not let it in
 	queued       uint16 // a bit for each lane in which it stands for its group
 }
 
@@ -131,6 +132,7 @@ type Pool struct {
 	earshot      earshot.Map
 	unusual      unusualTables
 	prices       prices
+	lobby        lobby
 
 	// Shards hand over copies and findings under a lock of their own, so that
 	// they never wait for grouping.
@@ -178,7 +180,7 @@ func (p *Pool) SetLongest(f *frame.Format) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.each.Store(int64(copyBytes(f)))
-	p.index.limit = p.room() - p.room()/inboxShare
+	p.index.limit = p.room() - p.room()/inboxShare - p.room()/lobbyShare/lobbyCopiesEach
 	p.index.crowd = min(p.index.limit, usualBytes*3/4/copyBytes(f))
 }
 
@@ -189,7 +191,10 @@ func (p *Pool) room() int { return (p.cfg.MaxBytes - p.fixedBytes) / int(p.each.
 const inboxShare = 8
 
 // Bytes returns a bound on the pool's memory now, which is at most MaxBytes.
-func (p *Pool) Bytes() int { return p.fixedBytes + int(p.copies.Load()*p.each.Load()) }
+func (p *Pool) Bytes() int { return p.fixedBytes + p.taken()*int(p.each.Load()) }
+
+// taken returns how much of the room is in use.
+func (p *Pool) taken() int { return int(p.copies.Load() + p.lobby.count.Load()/lobbyCopiesEach) }
 
 func (p *Pool) now() time.Duration { return p.cfg.Now() }
 
@@ -246,6 +251,11 @@ func (c *Copy) forRepair(l *frame.Layout) repair.Copy {
 // cluster, whose receipts wait for the slowest of many leaders.
 func (p *Pool) Add(c *Copy) {
 	explained := c.finding() != nil
+	if c.Request != nil && !explained && c.Request.ForLobby() {
+		c.arrived = p.now()
+		p.addToLobby(c)
+		return
+	}
 	if c.sampled = c.Request != nil && p.lessons.sample(); explained && !c.sampled {
 		return
 	}
@@ -253,6 +263,10 @@ func (p *Pool) Add(c *Copy) {
 	c.addr, c.plain, c.arrived = layout.NwkAddr(c.Report.Frame()), layout.IsStandard(), p.now()
 	if c.Request != nil && !explained {
 		p.claim(c)
+		if c.faint = c.Request.Faint(); c.faint {
+			p.prices.faint.made.Add(1)
+			p.prices.faint.add(int64(-poolWork - senderWork*len(c.Request.Senders)))
+		}
 	}
 	p.inboxMu.Lock()
 	defer p.inboxMu.Unlock()
@@ -265,7 +279,7 @@ func (p *Pool) Add(c *Copy) {
 	if (crowded || shedding) && c.foreign() && !c.again() {
 		return
 	}
-	if int(p.copies.Load()) >= p.room() || shedding && !c.showsMeter() {
+	if p.taken() >= p.room() || shedding && !c.showsMeter() {
 		p.drop(c)
 		return
 	}
@@ -297,9 +311,10 @@ func (p *Pool) found(sources []serial, encoded []byte) {
 // be held.
 func (p *Pool) readInbox(now time.Duration) {
 	p.inboxMu.Lock()
-	arrivals, findings := p.arrivals, p.findings
-	p.arrivals, p.findings, p.roused = nil, nil, false
+	arrivals, findings, forLobby := p.arrivals, p.findings, p.lobby.fresh
+	p.arrivals, p.findings, p.lobby.fresh, p.roused = nil, nil, nil, false
 	p.inboxMu.Unlock()
+	p.tendLobby(forLobby, now)
 	p.lessons.offered.Store(0)
 	for _, f := range findings {
 		p.noteSource(f)

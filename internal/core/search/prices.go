@@ -16,8 +16,8 @@ const (
 	reward = 50_000_000
 	// mostSaved carries a class that pays over a run of bad luck, and is soon spent by one that has stopped paying.
 	mostSaved = 4 * reward
-	// income comes each second whatever is found, so that a quiet node makes every search.
-	income = 250_000
+	// income comes each second whatever is found, so that a quiet node makes every search. A node starts with opening.
+	income, opening = 250_000, 10_000_000
 	// One search in probeEvery is made even on an empty account. A class that has begun to pay then soon shows it.
 	probeEvery = 32
 	// setUpWork is what a search takes beside the work that it counts.
@@ -102,10 +102,14 @@ func (c class) String() string {
 // prices has a pool's accounts.
 type prices struct {
 	classes [stageCount][signCount][heardCount]account
+	faint   account       // for letting the copies of the lobby into the pool
 	paidAt  time.Duration // the pool's lock guards it
 }
 
 func (p *prices) all(yield func(string, *account) bool) {
+	if !yield("faint", &p.faint) {
+		return
+	}
 	for stage := range stageCount {
 		for sign := range signCount {
 			for heard := range heardCount {
@@ -119,7 +123,12 @@ func (p *prices) all(yield func(string, *account) bool) {
 
 func (p *prices) open() {
 	for _, a := range p.all {
-		a.add(reward)
+		a.add(opening)
+	}
+	for stage := range newRangeStage { // these are all that such a meter has, and pay as a rule
+		for heard := range heardCount {
+			p.classes[stage][unpredictableMeter][heard].add(reward)
+		}
 	}
 }
 

@@ -291,13 +291,21 @@ func (w *Worker) send(sure bool) {
 	for i, c := range w.voters {
 		sources[i] = c.serial
 	}
-	account := w.account
+	accounts := [...]*account{w.account, nil}
+	if w.owesFindToFaint() {
+		accounts[1] = &w.prices.faint
+	}
+	noteFind := func() {
+		for _, a := range accounts {
+			a.noteFind()
+		}
+	}
 	if sure {
-		account.noteFind()
+		noteFind()
 	}
 	found := func(finding []byte) {
 		if !sure {
-			account.noteFind()
+			noteFind()
 		}
 		w.found(sources, finding)
 	}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"testing"
 
 	"fernmoor.example/reweave/api"
@@ -14,9 +15,16 @@ func addrOf(s *leader.SearchRequest) frame.NwkAddr {
 	return s.Report.Layout(frame.Default()).NwkAddr(s.Report.Frame())
 }
 
+// lobbied takes the copies for the lobby out of r.searches, and counts them. It must follow them before a better copy does.
+func (r *rig) lobbied() int {
+	before := len(r.searches)
+	r.searches = slices.DeleteFunc(r.searches, (*leader.SearchRequest).ForLobby)
+	return before - len(r.searches)
+}
+
 func TestAPressedSearchGetsOnlyWhatSiblingsLeaveUnexplained(t *testing.T) {
 	r := newRig(t)
-	r.leader.Pace = func() leader.Pace { return leader.Pace{Wait: timing.SiblingsCome} }
+	r.leader.Pace = func() leader.Pace { return leader.Pace{Wait: timing.SiblingsCome, Probing: true} }
 	lucky, unlucky := newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
 	r.put(lucky)
 	r.put(unlucky)
@@ -32,7 +40,7 @@ func TestAPressedSearchGetsOnlyWhatSiblingsLeaveUnexplained(t *testing.T) {
 		t.Fatalf("%d copies were searched before their siblings had come", len(r.searches))
 	}
 	r.wait(timing.SiblingsCome / 2)
-	if len(r.searches) != 2 || addrOf(r.searches[0]) != unlucky.session.Addr.NwkAddr() || addrOf(r.searches[1]) != addrOf(r.searches[0]) {
+	if r.lobbied() != 1 || len(r.searches) != 2 || addrOf(r.searches[0]) != unlucky.session.Addr.NwkAddr() || addrOf(r.searches[1]) != addrOf(r.searches[0]) {
 		t.Fatalf("%d copies were searched, want the two with no clean sibling", len(r.searches))
 	}
 	r.wait(timing.SiblingsCome)
@@ -59,7 +67,7 @@ func TestAChoosySearchGetsWhatLooksLikeNoiseOnlyBesideABetterCopy(t *testing.T) 
 	}
 	r.offer(damaged(r.heard(paired, 0, 0)))
 	r.wait(2 * timing.SiblingsCome)
-	if len(r.searches) != 2 || addrOf(r.searches[0]) != paired.session.Addr.NwkAddr() || addrOf(r.searches[1]) != addrOf(r.searches[0]) {
+	if r.lobbied() != 2 || len(r.searches) != 2 || addrOf(r.searches[0]) != paired.session.Addr.NwkAddr() || addrOf(r.searches[1]) != addrOf(r.searches[0]) {
 		t.Fatalf("%d copies were searched, want the pair", len(r.searches))
 	}
 	r.offer(r.heard(lucky, 0, 0))

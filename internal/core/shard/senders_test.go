@@ -9,14 +9,20 @@ import (
 	"fernmoor.example/reweave/internal/core/timing"
 )
 
-func TestMetersAtOneAddressAreEachPredictedFromTheirOwnTraces(t *testing.T) {
-	r, models := newRig(t), history.NewModels()
+// steadyModels predict that a reading stays as it was.
+func steadyModels() *history.Models {
+	models := history.NewModels()
 	for sample := range uint64(300) {
 		trace := make(history.Trace, history.TraceSize(frame.DefaultReadingLen))
 		trace.Push(0, payload(0, 0))
 		models.Learn(history.Kind{Len: frame.DefaultReadingLen, Port: 7}, sample, trace, 1, payload(0, 0))
 	}
 	models.Fit()
+	return models
+}
+
+func TestMetersAtOneAddressAreEachPredictedFromTheirOwnTraces(t *testing.T) {
+	r, models := newRig(t), steadyModels()
 	var m meter
 	last := map[frame.Key][]byte{}
 	for i := range byte(3) {
@@ -27,7 +33,7 @@ func TestMetersAtOneAddressAreEachPredictedFromTheirOwnTraces(t *testing.T) {
 		last[m.session.AppSKey] = payload(0, i)
 	}
 	r.leader.Models = models
-	r.offer(tagless(r.heard(m, 1, 9)))
+	r.offer(tagless(r.heard(m, 9, 9))) // too far on for the sift to choose one
 	r.run(timing.Hold)
 	if len(r.searches) == 0 || len(r.searches[0].Senders) != len(last) {
 		t.Fatalf("the searches are %+v", r.searches)

@@ -112,7 +112,7 @@ func (g *glimpses) rebuild(newest damagedCopy) bool {
 	only, alone := g.onlyMeterAt(newest.addr)
 	rows := []table.Row{only}
 	if !alone || newest.noise {
-		_, rows = g.sift(newest.addr, scope, g.frames...)
+		_, rows = g.sieve.sift(newest.addr, scope, g.frames...)
 	}
 	g.senders = g.senders[:0]
 	for _, r := range rows {

@@ -5,6 +5,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard/arrivals"
 	"fernmoor.example/reweave/internal/core/shard/held"
@@ -21,9 +22,14 @@ const mostPassedOn = 2048
 // Pace is how a search that is short of CPU wants its copies. The zero value is all, at once.
 type Pace struct {
 	Wait time.Duration
-	// Choosy leaves out a copy that looks like noise and shows no prefix in use, unless
-	// another at its address is passed on.
-	Choosy bool
+	// Choosy sends all faint copies to the lobby, and Probing all but those at one address in probeEvery.
+	Choosy, Probing bool
+}
+
+const probeEvery = 32
+
+func (p Pace) takesFaint(addr frame.NwkAddr) bool {
+	return !p.Choosy && (!p.Probing || addr%probeEvery == 0)
 }
 
 func (s *searches) pace() Pace {
@@ -33,23 +39,32 @@ func (s *searches) pace() Pace {
 	return s.Pace()
 }
 
-func (s *searches) pressed() bool { return s.pace().Wait > 0 }
-
-// postponement says whether a copy waits to be searched.
-type postponement uint8
+// A passage says how far a copy has got on its way to the search.
+type passage uint8
 
 const (
-	notPostponed postponement = iota
-	postponedForSiblings
-	// postponedAsFaint is for one that a Choosy search wants only beside a better copy.
-	postponedAsFaint
+	// notWaiting is for one that has been passed on, or never will be.
+	notWaiting passage = iota
+	postponed
+	// postponedAsNoise is for one that looks like noise, and whose end is no meter's.
+	postponedAsNoise
+	// Such a copy is faint if no meter at its address is like it, and no better copy is there. It is then
+	// inLobby, from where a better one may still take it along, or else passedAsFaint.
+	inLobby
+	passedAsFaint
 )
 
+// ForLobby reports whether the copy is only to be looked up. Like Faint, it is for the leader's goroutine.
+func (r *SearchRequest) ForLobby() bool { return r.passage == inLobby }
+
+// Faint reports whether only the search's Pace has kept it out of the lobby.
+func (r *SearchRequest) Faint() bool { return r.passage == passedAsFaint }
+
 // want has a copy searched, unless the rest of its entry explains it.
-func (s *searches) want(r *SearchRequest, faint bool) {
-	r.postponed, s.postponed = postponedForSiblings, append(s.postponed, r)
-	if faint {
-		r.postponed = postponedAsFaint
+func (s *searches) want(r *SearchRequest, layout *frame.Layout) {
+	r.passage, s.postponed = postponed, append(s.postponed, r)
+	if s.endsLikeNoise(r.Copy, layout) {
+		r.passage = postponedAsNoise
 	}
 }
 
@@ -58,30 +73,52 @@ func (s *searches) passOn(clock time.Duration) {
 	pace := s.pace()
 	for left := mostPassedOn; left > 0 && len(s.postponed) > 0 && s.postponed[0].Since <= clock-pace.Wait; left-- {
 		if left%table.WarmBatch == 0 {
-			s.warmRequests(s.postponed[:min(table.WarmBatch, len(s.postponed))], pace)
+			s.warmRequests(s.postponed[:min(table.WarmBatch, len(s.postponed))])
 		}
-		first := pop(&s.postponed)
-		if first.postponed != notPostponed && first.Finding() != nil && pace.Wait == 0 {
+		switch first := pop(&s.postponed); {
+		case first.waits():
+			s.passOnOne(first, pace)
+		case first.Finding() != nil && (first.passage == postponed || first.passage == postponedAsNoise) && pace.Wait == 0:
 			s.out.Searches = append(s.out.Searches, first) // to learn from, or the search would see only the worst damage
-		}
-		if !first.goesAlone(pace) {
-			continue
-		}
-		s.search(first, nil)
-		for r := *s.requests.chain(first.addr); r != nil; r = r.next {
-			if r.addr == first.addr && r.waits() {
-				s.search(r, first)
-			}
 		}
 	}
 }
 
+func (s *searches) passOnOne(first *SearchRequest, pace Pace) {
+	if first.passage == postponedAsNoise && s.isFaint(first, pace) {
+		if pace.takesFaint(first.addr) {
+			s.search(first, nil)
+			first.passage = passedAsFaint
+		} else {
+			first.passage, s.out.Searches = inLobby, append(s.out.Searches, first)
+		}
+		return
+	}
+	s.search(first, nil)
+	for r := *s.requests.chain(first.addr); r != nil; r = r.next {
+		if r.addr == first.addr && r.waits() {
+			s.search(r, first)
+		}
+	}
+}
+
+// isFaint is for a copy that endsLikeNoise. A meter that history cannot predict counts as like it, unless the search is Choosy.
+func (s *searches) isFaint(c *SearchRequest, pace Pace) bool {
+	for r := *s.requests.chain(c.addr); r != nil; r = r.next {
+		if r.addr == c.addr && r.Finding() == nil && (r.passage == notWaiting || r.passage == postponed) {
+			return false
+		}
+	}
+	best, _ := s.sieve.sift(c.addr, s.scopeOf(c.Report, false), c.Report.Frame())
+	return best == unlike || best == untold && pace.Choosy
+}
+
 // warmRequests reads what search will need.
-func (s *searches) warmRequests(requests []*SearchRequest, pace Pace) {
+func (s *searches) warmRequests(requests []*SearchRequest) {
 	var space [table.WarmBatch]*SearchRequest
 	waiting := space[:0]
 	for _, r := range requests {
-		if r.goesAlone(pace) {
+		if r.waits() {
 			waiting = append(waiting, r)
 		}
 	}
@@ -100,24 +137,21 @@ func (s *searches) warmRequests(requests []*SearchRequest, pace Pace) {
 	s.warmMeters(len(waiting), func(i int) frame.NwkAddr { return waiting[i].addr })
 }
 
-func (r *SearchRequest) waits() bool { return r.postponed != notPostponed && r.Finding() == nil }
-
-// goesAlone reports whether a copy is passed on for its own sake.
-func (r *SearchRequest) goesAlone(pace Pace) bool {
-	return r.waits() && (!pace.Choosy || r.postponed != postponedAsFaint)
+func (r *SearchRequest) waits() bool {
+	return r.passage != notWaiting && r.passage != passedAsFaint && r.Finding() == nil
 }
 
 // search looks up what the search needs of the meters at a copy's address,
 // unless that has just been done for a neighbour there.
 func (s *searches) search(r, neighbour *SearchRequest) {
 	layout, size := s.layoutOf(r.Report), len(r.Report.Frame())
-	r.postponed, r.Spare, r.Solvent = notPostponed, s.Budget.Spare(), s.Budget.Solvent()
+	r.passage, r.Spare, r.Solvent = notWaiting, s.Budget.Spare(), s.Budget.Solvent()
 	s.out.Searches = append(s.out.Searches, r)
 	if r.Reason == api.Reason_REASON_NOISE {
 		r.Foreign = s.shard.Sessions.AnyAtNwkAddr(r.addr) || s.Noise(r.Report, layout) // if registered, it has failed the test already
 	}
 	scope := s.scopeOf(r.Report, r.Number >= held.Again)
-	if neighbour != nil && neighbour.Senders != nil && len(neighbour.Report.Frame()) == size && s.layoutOf(neighbour.Report).IsStandard() == layout.IsStandard() && scope.isUsual() {
+	if neighbour != nil && (neighbour.Senders != nil && layout.IsStandard() || severalMeters(neighbour.Senders)) && len(neighbour.Report.Frame()) == size && s.layoutOf(neighbour.Report).IsStandard() == layout.IsStandard() && scope.isUsual() {
 		r.Senders = neighbour.Senders
 	} else {
 		r.Senders = s.sendersAt(r.addr, r.Report, scope, r.Foreign)
@@ -129,10 +163,13 @@ func (s *searches) search(r, neighbour *SearchRequest) {
 	}
 }
 
-// isFaint reports whether a copy looks like noise, and its end is no meter's. If its address is
-// none either, it is hopeless, as most noise is. It is held all the same, since a few
-// real copies are too, and their siblings may explain them.
-func (s *searches) isFaint(h *held.Copy, layout *frame.Layout) bool {
+// severalMeters is false for senders that the sift may have chosen for one copy.
+func severalMeters(senders []infer.Sender) bool {
+	return len(senders) > 1 && senders[0].Session != senders[len(senders)-1].Session
+}
+
+// endsLikeNoise reports whether a copy looks like noise, and shows no prefix in use.
+func (s *searches) endsLikeNoise(h *held.Copy, layout *frame.Layout) bool {
 	// A plain frame has its prefix beside its address, so one burst often spoils both.
 	if h.Reason != api.Reason_REASON_NOISE || layout.IsStandard() {
 		return false

@@ -30,7 +30,7 @@ type SearchRequest struct {
 	// Spare says that the risk budget could afford the least likely candidates when it came,
 	// and Solvent that it was at least not low.
 	Spare, Solvent bool
-	postponed      postponement
+	passage        passage
 }
 
 // Finding returns the encoded finding once the leader has found the copy's
@@ -78,15 +78,10 @@ func (s *searches) watch(h *held.Copy) {
 		s.resolve(h, &f)
 		return
 	}
-	repairable := !h.Intact()
-	faint := repairable && s.pressed() && s.isFaint(h, layout)
-	if faint && !s.shard.Sessions.AnyAtNwkAddr(addr) {
-		return
-	}
 	r := &SearchRequest{Copy: h, addr: addr}
 	s.requests.add(r)
-	if repairable {
-		s.want(r, faint)
+	if !h.Intact() {
+		s.want(r, layout)
 	}
 }
 

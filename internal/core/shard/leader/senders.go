@@ -46,7 +46,7 @@ func (s *searches) sendersAt(addr frame.NwkAddr, r record.Report, scope scope, f
 		return nil
 	}
 	if _, alone := s.onlyMeterAt(addr); !alone {
-		if best, rows := s.sift(addr, scope, r.Frame()); best == certainlyLike {
+		if best, rows := s.sieve.sift(addr, scope, r.Frame()); best == certainlyLike {
 			senders = s.appendSender(senders, rows[0], size, scope, foreign)
 		}
 	}
@@ -126,7 +126,7 @@ func (s *searches) appendPlainSenders(senders []infer.Sender, addr frame.NwkAddr
 
 // historyOf returns a copy of a session's trace of one length, and its model if it can be predicted.
 func (t *term) historyOf(r table.Row, m record.Session, readingLen int) (history.Trace, *history.Model) {
-	trace := t.predictableTrace(r, m, readingLen)
+	trace := t.sieve.predictableTrace(r, m, readingLen)
 	if trace == nil {
 		return nil, nil
 	}

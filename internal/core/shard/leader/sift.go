@@ -40,9 +40,11 @@ const (
 
 // sieve has the copies that are being sifted, which all have one size.
 type sieve struct {
-	frames  [][]byte
-	layout  *frame.Layout // of the ciphers
-	ciphers [repair.MaxCopies][]byte
+	*View
+	settings *Settings
+	frames   [][]byte
+	layout   *frame.Layout // of the ciphers
+	ciphers  [repair.MaxCopies][]byte
 	// likeBits and certainBits are the most that may differ from a reading.
 	likeBits, certainBits int
 	kind                  history.Kind // the last that was found predictable
@@ -53,15 +55,14 @@ type sieve struct {
 
 // sift returns the best resemblance of any meter at an address to some copies. It also returns the meter
 // that is certainly like them, or else all that are like them, in a slice that is valid until the next call.
-func (t *term) sift(addr frame.NwkAddr, scope scope, frames ...[]byte) (best resemblance, rows []table.Row) {
-	s := &t.sieve
+func (s *sieve) sift(addr frame.NwkAddr, scope scope, frames ...[]byte) (best resemblance, rows []table.Row) {
 	if hash := xxhash.Sum64(frames[0]); len(frames) == 1 && *s.stranger(hash) == hash {
 		return unlike, nil
 	}
 	s.frames, s.layout, s.kind, s.passed = append(s.frames[:0], frames...), nil, history.Kind{}, s.passed[:0]
 	defer clear(s.frames)
-	for r := range t.shard.Sessions.FindNwkAddr(addr) {
-		one := t.resemblanceOf(r, scope)
+	for r := range s.Sessions.FindNwkAddr(addr) {
+		one := s.resemblanceOf(r, scope)
 		if best = max(best, one); one == certainlyLike {
 			return best, append(s.passed[:0], r)
 		} else if one == like {
@@ -77,14 +78,14 @@ func (t *term) sift(addr frame.NwkAddr, scope scope, frames ...[]byte) (best res
 
 func (s *sieve) stranger(hash uint64) *uint64 { return &s.strangers[hash%uint64(len(s.strangers))] }
 
-func (t *term) resemblanceOf(r table.Row, scope scope) (best resemblance) {
-	s, m := &t.sieve, t.shard.Sessions.At(r)
+func (s *sieve) resemblanceOf(r table.Row, scope scope) (best resemblance) {
+	m := s.Sessions.At(r)
 	if !m.Usable() {
 		return unlike
 	}
 	var space [sessions.MostWays]*frame.Layout
-	for _, layout := range t.shard.Sessions.Ways().AppendLayouts(space[:0], m, len(s.frames[0])) {
-		trace := t.predictableTrace(r, m, layout.ReadingLen())
+	for _, layout := range s.Sessions.Ways().AppendLayouts(space[:0], m, len(s.frames[0])) {
+		trace := s.predictableTrace(r, m, layout.ReadingLen())
 		if trace == nil {
 			best = max(best, untold)
 			continue
@@ -95,7 +96,7 @@ func (t *term) resemblanceOf(r table.Row, scope scope) (best resemblance) {
 			break
 		}
 		// These are the other counters that elsewhere calls likely.
-		for _, mark := range t.shard.Bookmarks.Of(m.ID(), len(trace)) {
+		for _, mark := range s.Bookmarks.Of(m.ID(), len(trace)) {
 			best = max(best, s.compare(stream, mark, next+uint32(1-mark.Gap(next)), 2))
 		}
 		if scope.leap > 0 {
@@ -105,18 +106,18 @@ func (t *term) resemblanceOf(r table.Row, scope scope) (best resemblance) {
 	return best
 }
 
-// predictableTrace returns nil unless a session has a trace of some length, and there are models of its kind, which it leaves in t.sieve. The trace lies in the shard.
-func (t *term) predictableTrace(r table.Row, m record.Session, readingLen int) history.Trace {
-	kind, ok := t.shard.Sessions.Ways().TraceKind(m, readingLen)
-	if !ok || kind != t.sieve.kind && (t.Models == nil || !t.Models.Predicts(kind)) {
+// predictableTrace returns nil unless a session has a trace of some length, and there are models of its kind, which it leaves in s.kind. The trace lies in the shard.
+func (s *sieve) predictableTrace(r table.Row, m record.Session, readingLen int) history.Trace {
+	kind, ok := s.Sessions.Ways().TraceKind(m, readingLen)
+	if !ok || kind != s.kind && (s.settings.Models == nil || !s.settings.Models.Predicts(kind)) {
 		return nil
 	}
-	t.sieve.kind = kind
-	place, found := t.shard.Traces.Find(r, readingLen)
+	s.kind = kind
+	place, found := s.Traces.Find(r, readingLen)
 	if !found {
 		return nil
 	}
-	trace, _, _ := t.shard.Traces.At(place)
+	trace, _, _ := s.Traces.At(place)
 	return trace
 }
 
