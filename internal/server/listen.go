@@ -39,7 +39,7 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 	defer services.Stop()
 	defer s.gate.sweep(true)
 
-	config := s.Credential.ServerTLS(api.StationProtocol, mesh.Protocol, lastMesh, node.SnapshotProtocol, "h2")
+	config := s.Credential.ServerTLS(append([]string{api.StationProtocol, mesh.Protocol, lastMesh, node.SnapshotProtocol, "h2"}, olderMeshes...)...)
 	config.DynamicRecordSizingDisabled = true
 	lobby := newLobby(min(maxHandshakes, openFiles()/16), s.node.Load().Mustered(), s.node.Load().Intake().Door)
 	config.GetConfigForClient = lobby.pass(s.refuseOtherHistories(s.doorman.invite(s.Credential)))
@@ -121,6 +121,10 @@ func (s *server) serveConn(ctx context.Context, w watched, conn *tls.Conn, calls
 			return err
 		}
 	default:
+		if err := checkRelease(s.topology(), id.NodeID(), state.NegotiatedProtocol); err != nil && id.Role == pki.Node {
+			s.refused.note(s.Logger, err)
+			return err
+		}
 		select {
 		case calls.conns <- conn:
 			return nil

@@ -16,6 +16,9 @@ import (
 // lastMesh is the mesh's protocol as the last release names it in the handshake.
 var lastMesh = levels.Level(levels.Previous).Formats().Mesh
 
+// olderMeshes are those of the releases before it. A node takes them only to say whom it refuses.
+var olderMeshes = []string{"reweave-peer/5", "reweave-peer/4", "reweave-peer/3", "reweave-peer/2", "reweave-peer/1"}
+
 // offered returns the names that a node may use for one of its protocols, the best first.
 func offered(protocol string) []string {
 	if protocol == mesh.Protocol {
@@ -25,8 +28,11 @@ func offered(protocol string) []string {
 }
 
 // checkRelease refuses a peer of the last release once the upgrade is final,
-// since the first entry in the new formats would crash it.
+// since the first entry in the new formats would crash it. It always refuses an older one.
 func checkRelease(top *api.Topology, peer uint32, negotiated string) error {
+	if slices.Contains(olderMeshes, negotiated) {
+		return fmt.Errorf("node %d runs a release before 0.7, and is refused: install this release on it, and migrate its data as docs/upgrade.md says under 'Older data'", peer)
+	}
 	if negotiated == lastMesh && top.Level > levels.Previous {
 		return fmt.Errorf("node %d runs a release that is too old for this cluster's formats, and is refused until it is upgraded", peer)
 	}

@@ -2,7 +2,9 @@ package formats
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -13,44 +15,73 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/failure"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/localcluster/clustertest"
 	"fernmoor.example/reweave/internal/ops/provision"
 )
 
-// restore puts a cluster from the stored backup in the stored cluster's place.
-func (s *site) restore() {
-	dir := provision.Dir(s.path("restored"))
-	for _, lost := range s.Nodes() {
-		lost.Kill()
-	}
-	s.reweave(append([]string{"restore", s.path("backup"), string(dir), "--accept-repeats"}, s.Servers()...)...)
-	s.startRestored(dir, s.Servers())
+func restoredIn(lost provision.Dir) provision.Dir {
+	return provision.Dir(filepath.Join(string(lost), "restored"))
 }
 
-func (s *site) startNodes(dir provision.Dir, firstID int, addresses []string) (nodes []*localcluster.Process) {
-	for i, address := range addresses {
-		id := uint32(firstID + i)
-		p := &localcluster.Process{Log: dir.Node(id) + ".log", Argv: []string{
-			clustertest.Binary(s), "serve", "--credential", dir.NodeCredential(id), "--data", dir.NodeData(id), "--listen", address, longHistory,
-		}}
+// restoreCommand makes a cluster at a stored one's addresses, from its "backup" or its "shelf".
+func restoreCommand(program string, lost provision.Dir, name string) []string {
+	from := filepath.Join(string(lost), name)
+	argv := append([]string{program, "restore", from, string(restoredIn(lost)), "--accept-repeats"}, must(client.LoadCredential(lost.Admin())).Servers()...)
+	if name == "shelf" {
+		return append(argv, "--backup-key", from+".key")
+	}
+	return argv
+}
+
+// restoreStored puts a cluster from a stored backup in the stored cluster's place, and returns what the restore printed.
+func restoreStored(t *testing.T, golden, name string) (*site, []byte) {
+	t.Parallel()
+	var lost provision.Dir
+	var said []byte
+	if failure.Contain(t); needsMigration(golden) {
+		lost = provision.Dir(onFreePorts(t, migrated(t, golden+"/"+name)))
+		said = must(os.ReadFile(filepath.Join(string(lost), "restored.txt")))
+	} else {
+		lost = provision.Dir(onFreePorts(t, unpackStored(t, golden)))
+		said = must(run(restoreCommand(clustertest.Binary(t), lost, name)...))
+	}
+	s := startedSite(t, lost, restoredIn(lost))
+	s.admitAll(restoredIn(lost))
+	return s, said
+}
+
+// startedSite runs the nodes of one directory, for the credentials in another. It has no Nodes, since only a local cluster leaves a record of them.
+func startedSite(t *testing.T, credentials, nodes provision.Dir) *site {
+	s := siteOf(t, &localcluster.Cluster{Dir: credentials, Admin: must(client.LoadCredential(credentials.Admin()))})
+	s.processes = nodesOf(clustertest.Binary(t), nodes, s.Admin.Servers())
+	for _, p := range s.processes {
 		s.check(p.Start())
 		s.Cleanup(p.Kill)
-		nodes = append(nodes, p)
+	}
+	return s
+}
+
+// nodesOf returns the processes that would serve a directory's nodes.
+func nodesOf(program string, dir provision.Dir, addresses []string) (nodes []*localcluster.Process) {
+	for i, node := range must(filepath.Glob(filepath.Join(string(dir), "node*[0-9]"))) {
+		nodes = append(nodes, &localcluster.Process{Log: node + ".log", Argv: []string{
+			program, "serve", "--credential", filepath.Join(node, "credential.pem"), "--data", filepath.Join(node, "data"), "--listen", addresses[i], longHistory,
+		}})
 	}
 	return nodes
 }
 
-// startRestored runs the nodes that a restore has made, and admits the lost cluster's credentials.
-func (s *site) startRestored(dir provision.Dir, addresses []string) (nodes []*localcluster.Process) {
-	nodes = s.startNodes(dir, 101, addresses)
+// admitAll admits the lost cluster's credentials to a restored one.
+func (s *site) admitAll(dir provision.Dir) {
 	await.Until(s, "the old credentials' admission", func() bool {
 		return exec.CommandContext(s.ctx, clustertest.Binary(s), "credential", "admit", "--all", "--credential", dir.Admin()).Run() == nil
 	})
-	return nodes
 }
 
 // The backup was taken between the rounds, which are of equal size.
@@ -74,7 +105,6 @@ func TestTheStoredBackupRestores(t *testing.T) {
 			t.Errorf("in doubt: %v", spans)
 		}
 
-		// At every level the cluster is shut.
 		if top := must(s.admin.Topology(s.ctx)); !topology.Shut(top, 0) {
 			t.Error("the restored cluster is open")
 		}
@@ -99,8 +129,7 @@ func inEachRestoredVersion(t *testing.T, test func(t *testing.T, golden string, 
 		if !hasLaterMeters(golden) {
 			t.Skip("that release had no backups")
 		}
-		s := openStored(t, golden)
-		s.restore()
+		s, _ := restoreStored(t, golden, "backup")
 		test(t, golden, s)
 	})
 }
@@ -109,7 +138,7 @@ func TestAHolderThatBeganAfterTheStoredBackupResumes(t *testing.T) {
 	inEachRestoredVersion(t, func(_ *testing.T, _ string, s *site) {
 		later := must(s.admin.Register(s.ctx, consumerOf(0)))
 		resume := &api.SubscribeRequest{Name: later.Name, Holder: later.Holder, Resume: []*api.Cursor{{Offset: later.Unconfirmed[0].From}}, Keeps: true}
-		conn := must(grpc.NewClient(s.Node(1).Address, grpc.WithTransportCredentials(credentials.NewTLS(s.Admin.ClientTLS()))))
+		conn := must(grpc.NewClient(s.Admin.Servers()[0], grpc.WithTransportCredentials(credentials.NewTLS(s.Admin.ClientTLS()))))
 		defer conn.Close()
 		var err error
 		await.Until(s, "an answer", func() bool {

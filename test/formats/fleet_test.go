@@ -121,6 +121,8 @@ type site struct {
 	*localcluster.Cluster
 	ctx   context.Context
 	admin *client.Client
+	// processes are its nodes, if it has no Nodes.
+	processes []*localcluster.Process
 }
 
 // The stored verdicts grow older than any default history.
@@ -182,7 +184,7 @@ func (s *site) tail() []byte {
 // reweave runs a command that must succeed.
 func (s *site) reweave(args ...string) {
 	cmd := exec.CommandContext(s.ctx, clustertest.Binary(s), args...)
-	cmd.Env = append(os.Environ(), "REWEAVE_PASSPHRASE=TEST KEY of the backup")
+	cmd.Env = append(os.Environ(), passphrase)
 	if out, err := cmd.CombinedOutput(); err != nil {
 		s.Fatalf("%v: %v\n%s", args, err, out)
 	}

@@ -37,9 +37,8 @@ func TestAStoredLogWithAGapKeepsWhatFollowsIt(t *testing.T) {
 			t.Skip("that release's logs had no gaps")
 		}
 		t.Parallel()
-		dir := unpack(t, filepath.Join(golden, "gap-cluster.zip"))
-		moveToFreePorts(t, dir)
-		wipe(t, filepath.Join(dir, "node1", "data"))
+		dir := onFreePorts(t, disksOf(t, golden, "gap-cluster.zip"))
+		must(0, wipe(filepath.Join(dir, "node1", "data")))
 		s := start(t, localcluster.Config{Dir: dir})
 		s.wantStoredReadings()
 	})

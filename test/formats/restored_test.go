@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/await"
@@ -41,11 +40,10 @@ func restoredFleet() (all []session) {
 
 func externalID(one session) string { return fmt.Sprint("Zähler ", one.Addr) }
 
-// restoredSite has no Nodes, since a restore leaves no record of a local cluster.
 func restoredSite(t *testing.T, path string) (*site, []*localcluster.Process) {
-	dir := provision.Dir(path)
-	s := siteOf(t, &localcluster.Cluster{Dir: dir, Admin: must(client.LoadCredential(dir.Admin()))})
-	return s, s.startRestored(dir, s.Admin.Servers())
+	s := startedSite(t, provision.Dir(path), provision.Dir(path))
+	s.admitAll(s.Dir)
+	return s, s.processes
 }
 
 func (s *site) sharedAgent() (*localcluster.Process, *semtechtest.Gateway) {
@@ -115,7 +113,7 @@ func freezeRestored(t *testing.T, path string) {
 	s, nodes := restoredSite(t, string(dir))
 	s.check(os.WriteFile(s.path("readings.jsonl"), []byte(strings.Join(s.allReadings(len(fleet)), "")), 0o600))
 	s.tail()
-	// A node whose file is older than its log would take the log's topology, with ports that moveToFreePorts cannot change.
+	// A node whose file is older than its log would take the log's topology, with ports that movePorts cannot change.
 	newest := must(must(s.admin.Topology(s.ctx)).MarshalVT())
 	for _, file := range must(filepath.Glob(s.path("node*/data/topology"))) {
 		await.Until(s, "each node has stored the topology", func() bool { return bytes.HasSuffix(must(os.ReadFile(file)), newest) })
@@ -140,8 +138,7 @@ func TestTheStoredRestoredClusterGetsWhatItsAgentHeld(t *testing.T) {
 			t.Skip("that release's stations sent nothing again")
 		}
 		t.Parallel()
-		dir, fleet := unpack(t, filepath.Join(golden, "restored-cluster.zip")), restoredFleet()
-		moveToFreePorts(t, dir)
+		dir, fleet := onFreePorts(t, disksOf(t, golden, "restored-cluster.zip")), restoredFleet()
 		s, nodes := restoredSite(t, dir)
 		s.wantStoredReadings()
 		if !topology.Shut(must(s.admin.Topology(s.ctx)), 0) {

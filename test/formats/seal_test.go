@@ -2,13 +2,11 @@ package formats
 
 import (
 	"bytes"
-	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
 
-	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/pki"
 )
@@ -26,21 +24,14 @@ func filesWithKeys(dir string) (paths []string) {
 }
 
 // The stored credentials have no storage keys, until they are renewed.
-func TestStoredKeysAreEncryptedByTheUpgradeAndOutlastARenewal(t *testing.T) {
+func TestStoredKeysAreEncryptedByTheMigrationAndOutlastARenewal(t *testing.T) {
 	t.Parallel()
 	golden := versions[2]
+	if before := filesWithKeys(unpack(t, golden+"/test-cluster.zip")); len(before) < 3 {
+		t.Fatalf("before the migration, only %v have keys", before)
+	}
 	dir := unpackStored(t, golden)
-	aside := filepath.Join(provision.Dir(dir).NodeData(1), "replicas", "set-aside", "group-0")
-	if err := errors.Join(os.MkdirAll(filepath.Dir(aside), 0o700), os.WriteFile(aside, []byte("TEST KEY"), 0o600)); err != nil {
-		t.Fatal(err)
-	}
-	if len(filesWithKeys(dir)) < 4 {
-		t.Fatalf("before the upgrade, only %v have keys", filesWithKeys(dir))
-	}
 	s := openUnpacked(t, dir)
-	for _, n := range s.Nodes() {
-		await.Until(s, "a node to say that it is done", func() bool { return bytes.Contains(must(os.ReadFile(n.Log)), []byte("keys of meters are encrypted")) })
-	}
 	if paths := filesWithKeys(dir); len(paths) > 0 {
 		t.Fatalf("%v still have keys", paths)
 	}

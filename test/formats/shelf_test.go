@@ -2,7 +2,6 @@ package formats
 
 import (
 	"bytes"
-	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -28,10 +27,10 @@ func TestTheStoredShelfRestores(t *testing.T) {
 		if !atLevel5(golden) {
 			t.Skip("that release had no scheduled backups")
 		}
-		s := openStored(t, golden)
-		said, err := exec.CommandContext(s.ctx, clustertest.Binary(s), "restore", s.path("shelf"), s.path("restored"), "--backup-key", s.path("shelf.key"), "--accept-repeats").CombinedOutput()
-		if err != nil || !bytes.Contains(said, []byte("the later erasure of 1 meter")) {
-			t.Errorf("%v: %s", err, said)
+		s, said := restoreStored(t, golden, "shelf")
+		if !bytes.Contains(said, []byte("the later erasure of 1 meter")) {
+			t.Errorf("the restore said: %s", said)
 		}
+		await.Until(s, "the backup's readings", func() bool { return delivered(s.totals()) == delivered(s.storedTotals())/2 })
 	})
 }

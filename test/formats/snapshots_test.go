@@ -33,12 +33,11 @@ func (s *site) nodeCredential(id uint32) *pki.Credential {
 }
 
 // wipe leaves a stopped node only its topology.
-func wipe(t testing.TB, data string) {
+func wipe(data string) (err error) {
 	for _, dir := range []string{"replicas", "feeds", "tables", "tombstones", "cold"} {
-		if err := os.RemoveAll(filepath.Join(data, dir)); err != nil {
-			t.Fatal(err)
-		}
+		err = errors.Join(err, os.RemoveAll(filepath.Join(data, dir)))
 	}
+	return err
 }
 
 // relayTo puts a stopped node behind a relay, which gives record each snapshot that the node takes. If that is nil, it lets none through.
@@ -88,7 +87,7 @@ func (s *site) recordSnapshots(path string) {
 		mu      sync.Mutex
 		streams = map[uint32][]byte{} // by group
 	)
-	wipe(s, s.Node(3).Data)
+	s.check(wipe(s.Node(3).Data))
 	defer s.relayTo(s.Node(3), func(stream []byte) {
 		mu.Lock()
 		defer mu.Unlock()
@@ -135,7 +134,7 @@ func payloadsOf(stream []byte) (payloads [][]byte) {
 }
 
 // The test is node 3, and the only other that runs is the wiped node 1.
-func TestTheStoredSnapshotsAreInstalled(t *testing.T) {
+func TestTheStoredSnapshotsAreInstalledUnlessTheyAreOlder(t *testing.T) {
 	inEachVersion(t, func(t *testing.T, golden string) {
 		if !hasLaterMeters(golden) {
 			t.Skip("that release has no stored snapshots")
@@ -146,7 +145,7 @@ func TestTheStoredSnapshotsAreInstalled(t *testing.T) {
 		for _, n := range s.Nodes() {
 			n.Kill()
 		}
-		wipe(t, s.Node(1).Data)
+		s.check(wipe(s.Node(1).Data))
 		s.check(s.Node(1).Start())
 		await.Until(s, "node 1 to listen", func() bool {
 			conn, err := net.Dial("tcp", s.Node(1).Address)
@@ -155,9 +154,23 @@ func TestTheStoredSnapshotsAreInstalled(t *testing.T) {
 		sender := s.replaceNode3("reweave-peer/6")
 		for group, stored := range s.storedTotals() {
 			stream := must(fs.ReadFile(streams, fmt.Sprint(group)))
-			sender.until("node 1 to take a snapshot", func(m meshMessage) bool {
-				return m.kind == 1 && int(le.Uint32(m.body)) == group && s.sendSnapshot(stream, must(consensus.ParseMessage(m.body[4:])))
+			var answer []byte
+			sender.until("node 1 to answer the offer of a snapshot", func(m meshMessage) bool {
+				if m.kind == 1 && int(le.Uint32(m.body)) == group {
+					answer = s.sendSnapshot(stream, must(consensus.ParseMessage(m.body[4:])))
+				}
+				return len(answer) > 0
 			})
+			if installed := len(answer) == answerBytes; installed == needsMigration(golden) {
+				t.Fatalf("the snapshot was installed: %t\n%s", installed, s.Node(1).LogTail())
+			} else if !installed {
+				continue
+			}
+			// It has no blocks of its feeds, its room for history, and no kept frames, tombstones or cold sessions.
+			none := make([]byte, 16)
+			if want := framed(slices.Concat(none, answer[8+16:][:16], none, none[:8]), nil); !bytes.Equal(answer, want) {
+				s.Fatalf("the answer is %x, want %x", answer, want)
+			}
 			await.Until(s, "the stored totals, on node 1", func() bool {
 				return slices.ContainsFunc(must(s.admin.GetStatus(s.ctx, &api.StatusRequest{})).Nodes[0].Replicas, func(r *api.ReplicaStatus) bool {
 					return int(r.Group) == group && r.Totals.GetSessions() == stored.Sessions && r.Totals.ReadingsClean == stored.ReadingsClean
@@ -168,8 +181,8 @@ func TestTheStoredSnapshotsAreInstalled(t *testing.T) {
 	})
 }
 
-// sendSnapshot reports false if node 1 refuses the offer. Only its boot and term are changed, to suit what node 1 has said.
-func (s *site) sendSnapshot(stream []byte, said consensus.Message) bool {
+// sendSnapshot returns the answer, which is empty if node 1 refuses the offer. Only its boot and term are changed, to suit what node 1 has said.
+func (s *site) sendSnapshot(stream []byte, said consensus.Message) []byte {
 	payloads := payloadsOf(stream)
 	if !bytes.Equal(framed(payloads...), stream) {
 		s.Fatal("the stored stream has other checksums")
@@ -180,15 +193,6 @@ func (s *site) sendSnapshot(stream []byte, said consensus.Message) bool {
 	conn := s.dial(s.Node(1).Address, s.nodeCredential(3).ClientTLS(snapshotProtocol))
 	go func() { _, _ = conn.Write(framed(payloads...)) }() // the answer tells
 	answer := make([]byte, answerBytes)
-	if n, err := io.ReadFull(conn, answer); n == 0 {
-		return false
-	} else if err != nil {
-		s.Fatalf("the snapshot was not installed: %v\n%s", err, s.Node(1).LogTail())
-	}
-	// It has no blocks of its feeds, its room for history, and no kept frames, tombstones or cold sessions.
-	none := make([]byte, 16)
-	if want := framed(slices.Concat(none, answer[8+16:][:16], none, none[:8]), nil); !bytes.Equal(answer, want) {
-		s.Fatalf("the answer is %x, want %x", answer, want)
-	}
-	return true
+	n, _ := io.ReadFull(conn, answer) // a short one says enough
+	return answer[:n]
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -97,8 +96,7 @@ func TestTheStoredSplitClusterOpensWhole(t *testing.T) {
 			t.Skip("that release could not split a shard")
 		}
 		t.Parallel()
-		dir := unpack(t, filepath.Join(golden, "split-cluster.zip"))
-		moveToFreePorts(t, dir)
+		dir := onFreePorts(t, disksOf(t, golden, "split-cluster.zip"))
 		s := start(t, localcluster.Config{Dir: dir})
 		stored := s.wantStoredReadings()
 		registered, unknown := splitFleet()

@@ -1,7 +1,6 @@
 package formats
 
 import (
-	"archive/zip"
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
@@ -36,33 +35,44 @@ func openStored(t *testing.T, golden string) *site {
 }
 
 func openUnpacked(t *testing.T, dir string) *site {
-	moveToFreePorts(t, dir)
-	s := start(t, localcluster.Config{Dir: dir})
-	return s
+	return start(t, localcluster.Config{Dir: onFreePorts(t, dir)})
 }
 
 func unpackStored(t *testing.T, golden string) (dir string) {
-	return unpack(t, filepath.Join(golden, "test-cluster.zip"))
+	return disksOf(t, golden, "test-cluster.zip")
+}
+
+// disksOf returns a copy of a stored cluster, which has been through the migration if it needs that.
+func disksOf(t *testing.T, golden, name string) (dir string) {
+	if needsMigration(golden) {
+		return migrated(t, filepath.Join(golden, name))
+	}
+	return unpack(t, filepath.Join(golden, name))
 }
 
 func unpack(t *testing.T, path string) (dir string) {
 	long.Skip(t)
 	dir = t.TempDir()
-	archive := must(zip.OpenReader(path))
-	defer archive.Close()
-	if err := os.CopyFS(dir, archive); err != nil {
+	if err := unzip(path, dir); err != nil {
 		t.Fatal(err)
 	}
 	return dir
 }
 
-// moveToFreePorts changes each address for a free one of the same length, in
+func onFreePorts(t *testing.T, dir string) string {
+	if err := movePorts(dir); err != nil {
+		t.Fatal(err)
+	}
+	return dir
+}
+
+// movePorts changes each address for a free one of the same length, in
 // the files from which programs take addresses. Logs and checkpoints stay as
 // they are: their topologies are no newer than the topology files.
-func moveToFreePorts(t *testing.T, dir string) {
+func movePorts(dir string) error {
 	moved := map[string]string{}
 	for _, pattern := range []string{"local.json", "*.pem", "node*/credential.pem", "node*/data/topology"} {
-		for _, path := range must(filepath.Glob(filepath.Join(dir, pattern))) {
+		for _, path := range slices.Concat(must(filepath.Glob(filepath.Join(dir, pattern))), must(filepath.Glob(filepath.Join(dir, "restored", pattern)))) {
 			data := regexp.MustCompile(`127\.0\.0\.1:\d{5}`).ReplaceAllFunc(must(os.ReadFile(path)), func(old []byte) []byte {
 				if moved[string(old)] == "" {
 					moved[string(old)] = must(localcluster.FreeAddress())
@@ -73,10 +83,11 @@ func moveToFreePorts(t *testing.T, dir string) {
 				binary.LittleEndian.PutUint32(data, crc32.ChecksumIEEE(data[4:]))
 			}
 			if err := os.WriteFile(path, data, 0o600); err != nil {
-				t.Fatal(err)
+				return err
 			}
 		}
 	}
+	return nil
 }
 
 func (s *site) storedTotals() (all []*api.ShardTotals) {
@@ -143,6 +154,9 @@ func theStoredClusterOpensWhole(t *testing.T, golden string, s *site) {
 		if top, is := want.(*api.Topology); is {
 			if s.final {
 				top = topology.Raise(top, levels.Newest)
+			}
+			if needsMigration(golden) { // whose steps count too
+				top.Version, top.Level = got.(*api.Topology).Version, max(top.Level, levels.Oldest)
 			}
 			want = top
 		}

@@ -101,7 +101,7 @@ func TestAKafkaTopicGoesOnFromTheStoredPosition(t *testing.T) {
 }
 
 func TestTheStoredListStillBarsANode(t *testing.T) {
-	dir := unpackStored(t, "testdata/v3")
+	dir := unpack(t, "testdata/v3/test-cluster.zip")
 	path := filepath.Join(dir, "station.pem")
 	must(0, os.WriteFile(path+".barred", fmt.Appendf(nil, barredNodes, must(client.LoadCredential(path)).Cluster()), 0o600))
 	for node, want := range map[string]error{"node2": nil, "node3": pki.ErrBarred} {
