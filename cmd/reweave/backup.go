@@ -190,7 +190,7 @@ func (c *restoreCmd) checkWitnessFlags(line *kong.Context) error {
 		flag, value, joined := strings.Cut(word, "=")
 		if flag == "--topic" {
 			if topics++; topics > 1 {
-				return errors.New("a restore reads only one --topic: leave out the others, whose forwarders skip the readings that they have, unless they are of release 0.5")
+				return errors.New("a restore reads only one --topic: leave out the others, whose forwarders skip the readings that they have")
 			}
 		}
 		if !joined && i+1 < len(line.Args) {
@@ -337,7 +337,7 @@ func (c *restoreCmd) restore(ctx context.Context, from *backup.Backup) error {
 		fmt.Printf("The forwarders stored %s, which they will not get again.\n", english.Plural(int(made.Witnessed), "later reading", ""))
 	}
 	if topology.Recovering(made.Topology).GetRecalls() {
-		fmt.Println("Stations will send their reports since the backup again. Subscriptions will have those readings in doubt. The forwarder of a table or topic that you have not named will skip those that it has, unless it is of release 0.5.")
+		fmt.Println("Stations will send their reports since the backup again. Subscriptions will have those readings in doubt. The forwarder of a table or topic that you have not named will skip those that it has.")
 		fmt.Println("But it is refused if it has gone on after an accepted loss or a restore that came after this backup. In that case restore again, and name it.")
 	}
 	if made.Resent > 0 {

@@ -64,7 +64,7 @@ func (c *metersEraseCmd) Run(ctx context.Context) error {
 		removed, err := cluster.EraseMetersAt(ctx, time.Time(c.At), numbersOf(euis)...)
 		if status.Code(err) == codes.FailedPrecondition { // their external ids may be gone
 			return fmt.Errorf("%s: %s", strings.Trim(fmt.Sprint(euis), "[]"), status.Convert(err).Message())
-		} else if err != nil && !errors.Is(err, client.ErrErasureIncomplete) { // a status says more, and a node of the last release says nothing
+		} else if err != nil && !errors.Is(err, client.ErrErasureIncomplete) { // a status says more
 			return err
 		}
 		silent, err := checkNoCopyIsLeft(ctx, cluster)

@@ -90,25 +90,11 @@ func checkStations(found health.Report) error {
 
 const importAll = "import your whole list of meters, or restart sync and let it finish a round"
 
-// checkImports fails until each of a recovering cluster's sessions has been put again. Below the sixth level, it knows only whether the lists were large enough.
+// checkImports fails until each of a recovering cluster's sessions has been put again.
 func checkImports(ctx context.Context, admin *client.Client, top *api.Topology, recovery *api.Recovery) error {
-	var imported uint64
 	for _, one := range recovery.Imports {
 		fmt.Printf("It has been given %s by %s.\n", english.Plural(int(one.Count), "session", ""), report.Printable(one.Name))
-		imported += one.Count
 	}
-	if topology.Reimporting(top) != 0 {
-		return checkReimports(ctx, admin, top, recovery)
-	}
-	current, err := report.CountCurrent(ctx, admin, top)
-	if err == nil && imported < current {
-		return fmt.Errorf("it has %s, and has been given %d since %s. The others' keys may have changed, so %s",
-			english.Plural(int(current), "current session", ""), imported, topology.Cause(recovery), importAll)
-	}
-	return err
-}
-
-func checkReimports(ctx context.Context, admin *client.Client, top *api.Topology, recovery *api.Recovery) error {
 	const mostNamed = 5
 	stale, euis, err := report.NotPutSince(ctx, admin, top, topology.Reimporting(top), mostNamed)
 	if err != nil || stale == 0 {

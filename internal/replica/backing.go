@@ -35,7 +35,7 @@ type awaitedEntry struct {
 
 // mayPass says whether the next checkpoint may be at p, and waits so long for the news. It needs busy.
 func (g *Group) mayPass(p consensus.Point, patience time.Duration) bool {
-	if !g.host.final() || p.Applied == g.checkpointed { // nobody skips, or it passes nothing
+	if p.Applied == g.checkpointed { // it passes nothing
 		return true
 	}
 	for since := g.process.Now(); g.backing.to.Load() < p.Applied.Index; {

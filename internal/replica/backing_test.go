@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/internal/lab/long"
-	"fernmoor.example/reweave/internal/replica"
 )
 
 // After a restart, only a leader could tell node 3 that its entries of group 0 are backed. The other group shares its log.
@@ -25,7 +24,6 @@ func TestAGroupWithNoLeaderKeepsItsEntriesAndLetsTheLogBeCut(t *testing.T) {
 	}
 	before := saved()
 	c.must(errors.Join(c.nodes[1].Drop(0), c.nodes[2].Drop(0)))
-	c.adjust = func(cfg *replica.Config) { cfg.Final = func() bool { return true } }
 	c.start(3)
 	for len(c.acked[1]) < smallDisk/(8<<10) {
 		c.await("a leader takes proposals", func() bool { return c.tryWrite(1, 16, 8<<10) })

@@ -218,7 +218,7 @@ func (g *Group) begin(stored consensus.Stored, p consensus.Point) {
 		Explain: func(term uint64, cause consensus.Cause) { g.logger.Info("an election", "term", term, "cause", cause) },
 		Loading: true, // so that nothing is applied before the machine can reach the core
 	}
-	opts.GivesUp, opts.RoundTrip = g.host.cfg.GivesUp, g.host.cfg.RoundTrip
+	opts.GivesUp, opts.RoundTrip = func() bool { return true }, g.host.cfg.RoundTrip
 	opts.Starved = g.host.isStarved
 	if taken := g.host.cfg.TakenEra; taken != nil {
 		opts.TakenEra = func(empty bool) uint64 { return taken(g.id, empty) }
@@ -262,7 +262,6 @@ func (g *Group) turn(letters []letter, jobs []func()) {
 		g.core.Place(p.Placement, p.preferred)
 	}
 	g.core.Bequeath(NodeID(g.heir.Load()))
-	g.core.Fourth(g.host.cfg.Fourth != nil && g.host.cfg.Fourth())
 	g.core.Shed(g.host.shedding.Load())
 	g.core.Relieve(g.host.relieved.Load())
 	g.core.Durable(consensus.Position(g.host.log.Durable()))
@@ -308,7 +307,7 @@ func (g *Group) tick() {
 	if g.vouchDue.Swap(false) {
 		g.core.Vouch()
 	}
-	g.core.Final(g.host.final() && !g.withholds())
+	g.core.MaySkip(!g.withholds())
 	if m, ok := g.machine.(Mender); ok {
 		g.core.Damaged(m.Mending())
 	}

@@ -57,12 +57,6 @@ type Config struct {
 	Zone func(NodeID) string
 	// TakenEra, if set, is consensus.Options.TakenEra for each group.
 	TakenEra func(group GroupID, empty bool) uint64
-	// GivesUp is consensus.Options.GivesUp.
-	GivesUp func() bool
-	// Final, if set, says whether the cluster has reached the third level of formats. Until then no replica skips entries.
-	Final func() bool
-	// Fourth, if set, says whether it has reached the fourth. Until then a checkpoint does not say where terms ended.
-	Fourth func() bool
 	// Keys encrypt the log and the checkpoints. They may be nil.
 	Keys *seal.Keyring
 	// Marks may be nil. Every start then counts as one on a disk that may be old.
@@ -249,8 +243,6 @@ func (h *Host) openLog(opts wal.Options) (err error) {
 	}
 	return nil
 }
-
-func (h *Host) final() bool { return h.cfg.Final != nil && h.cfg.Final() }
 
 func (h *Host) path(names ...string) string { return filepath.Join(h.cfg.Dir, filepath.Join(names...)) }
 

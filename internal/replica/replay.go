@@ -129,7 +129,7 @@ func (t *trimmer) judgeLength(length, bearable uint64) {
 		most -= most / 4
 	}
 	p.overlong.Store(length >= bearable)
-	if overgrown := length >= most && p.outpaced.Load() && t.final(); p.overgrown.Swap(overgrown) != overgrown {
+	if overgrown := length >= most && p.outpaced.Load(); p.overgrown.Swap(overgrown) != overgrown {
 		t.cfg.Logger.Info("whether the log is too long for a slow disk to take more has changed", "too_long", overgrown, "bytes", length)
 	}
 }

@@ -27,14 +27,14 @@ func (m *memory) Load(group uint32) []byte {
 	return mark
 }
 
-// newUsualCluster has three nodes with marks and the default settings, whose upgrade is final.
+// newUsualCluster has three nodes with marks and the default settings.
 func newUsualCluster(t *testing.T, groups int) *cluster {
 	t.Parallel()
 	c := newCluster(t, groups, smallDisk, 1, 2, 3)
 	c.stop(1, 2, 3)
 	var machines [4]memory
 	c.adjust = func(cfg *replica.Config) {
-		cfg.Marks, cfg.KeepVote, cfg.Final = &machines[cfg.ID], 0, func() bool { return true }
+		cfg.Marks, cfg.KeepVote = &machines[cfg.ID], 0
 	}
 	c.start(1, 2, 3)
 	c.check(1, 2, 3)
@@ -134,7 +134,7 @@ func TestSlowDiskTakesNoMoreLogThanAStartCanRead(t *testing.T) {
 		process.Go(func() {
 			cfg := replica.Config{
 				ID: id, Dir: "/data", FS: device.Mount(process), Process: process, Transport: link{c, id},
-				Logger: slog.New(slog.DiscardHandler), Final: func() bool { return true },
+				Logger: slog.New(slog.DiscardHandler),
 			}
 			err := replica.Bootstrap(cfg, map[replica.GroupID][]replica.NodeID{0: {1, 2, 3}})
 			host, openErr := replica.Open(cfg)

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/recall"
 	"fernmoor.example/reweave/internal/station/spool"
 	"fernmoor.example/reweave/internal/store/vfs"
@@ -174,10 +173,4 @@ func TestAStationIsPartialIfAnAgentThatRemembersNothingHasHadItsSpool(t *testing
 	if !isPartialAfter(clock) {
 		t.Error("it is whole, though an agent of 0.5 has run in between")
 	}
-	knownbug.Expect(t, "agent-back-from-0.6-says-done", func() error {
-		if !isPartialAfter(clock, state, clock) {
-			return errors.New("it is whole, though an agent of 0.5 has followed one of 0.6")
-		}
-		return nil
-	})
 }

@@ -2,7 +2,6 @@ package commands_test
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/await"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // offerByGRPC sends a batch until all its reports are acknowledged. The first was heard at some time.
@@ -37,10 +35,10 @@ func (s *site) offerByGRPC(credential *client.Credential, heard time.Time, batch
 // Each meter's counter 1 is heard before its erasure, and 2 after it.
 func TestAnErasureDividesABatchOfBacklog(t *testing.T) {
 	s := newSite(t)
-	fleet, credential := s.register(4), s.credential("station:"+gateway)
-	inOrder, reversed, byGRPC, byEarlierAgent := fleet[0], fleet[1], fleet[2], fleet[3]
+	fleet, credential := s.register(3), s.credential("station:"+gateway)
+	inOrder, reversed, byGRPC := fleet[0], fleet[1], fleet[2]
 	before := time.Now().Add(-4 * time.Second)
-	s.run("meters erase " + inOrder.name() + " " + reversed.name() + " " + byGRPC.name() + " " + byEarlierAgent.name())
+	s.run("meters erase " + inOrder.name() + " " + reversed.name() + " " + byGRPC.name())
 	after := time.Now().Add(time.Millisecond)
 	s.put(fleet...)
 	time.Sleep(time.Until(after.Add((api.BacklogAfterMs + 1) * time.Millisecond)))
@@ -50,7 +48,6 @@ func TestAnErasureDividesABatchOfBacklog(t *testing.T) {
 	station = s.station(credential, client.StationOptions{}) // which has both reports before it has a node
 	s.check(errors.Join(station.Offer(reversed.report(2), after), station.Offer(reversed.report(1), before), station.Flush(s.oneStep())))
 	s.offerByGRPC(credential, after, &api.ReportBatch{Reports: []*api.Report{byGRPC.report(2), byGRPC.report(1)}, GapsMs: []int32{int32(before.Sub(after).Milliseconds())}})
-	s.offerByGRPC(credential, before, &api.ReportBatch{Reports: []*api.Report{byEarlierAgent.report(1), byEarlierAgent.report(2)}})
 
 	s.transmit(station, 3, fleet...)
 	var got map[string][]uint32
@@ -66,10 +63,4 @@ func TestAnErasureDividesABatchOfBacklog(t *testing.T) {
 			t.Errorf("%s: the feed has the counters %v", how, got[m.name()])
 		}
 	}
-	knownbug.Expect(t, "earlier-agent-dates-by-batch", func() error {
-		if counters := got[byEarlierAgent.name()]; !slices.Equal(counters, []uint32{2, 3}) {
-			return fmt.Errorf("from a batch with no gaps, the feed has the counters %v", counters)
-		}
-		return nil
-	})
 }

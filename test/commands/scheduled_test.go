@@ -228,7 +228,7 @@ func TestOnlyCurrentSessionsMustBeImportedAgain(t *testing.T) {
 	s := newSite(t)
 	s.register(3)
 	s.put(newMeter(0, 1))
-	if current := must(report.CountCurrent(s.oneStep(), s.admin, must(s.admin.Topology(s.oneStep())))); current != 3 {
+	if current, _, err := report.NotPutSince(s.oneStep(), s.admin, must(s.admin.Topology(s.oneStep())), 0, 1); err != nil || current != 3 {
 		t.Errorf("three meters, of which one has joined again, have %d current sessions", current)
 	}
 }

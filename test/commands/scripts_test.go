@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/release"
 )
@@ -23,7 +24,7 @@ func TestWithJSONACommandPrintsNothingElse(t *testing.T) {
 	keys := fmt.Sprintf(" REWEAVE_NWK_S_KEY=%x REWEAVE_APP_S_KEY=%x", fleet[1].NwkSKey[:], fleet[1].AppSKey[:])
 	await.Until(t, "the kept frame", func() bool { return s.run("meters expiring --within 80h --json") != "" })
 	for _, c := range []struct{ command, want string }{
-		{"version", `"level":6`},
+		{"version", fmt.Sprintf(`"level":%d`, levels.Newest)},
 		{"meters import list.csv", `"problems":["line 3: dev_eui`}, // which fails
 		{"meters import list.csv --skip-bad-rows --dry-run", `"added":0`},
 		{"meters import list.csv --skip-bad-rows", `"added":1`},

@@ -5,9 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 )
@@ -82,10 +79,7 @@ func (g Registry) withhold(ctx context.Context, euis []uint64, reserved []*contr
 	if err != nil {
 		return err
 	}
-	epoch, err := latestEpoch(reserved)
-	if err != nil {
-		return err
-	}
+	epoch := latestEpoch(reserved)
 	results, err := g.eraseInEach(ctx, euis, listed, epoch, atMs)
 	if err != nil || g.Erasing.OnWithheld == nil {
 		return err
@@ -188,18 +182,13 @@ func checkErasure(ctx context.Context, shards control.Shards, e *control.Erase) 
 	if err != nil {
 		return 0, err
 	}
-	return latestEpoch(checked)
+	return latestEpoch(checked), nil
 }
 
 // latestEpoch returns the record.Epoch that an erasure must end, to cover all that the shards had when they gave some results.
-// If only some have one, the call must wait: the others would list it as older than the copies which those have numbered.
-func latestEpoch(results []*control.Result) (latest uint32, _ error) {
+func latestEpoch(results []*control.Result) (latest uint32) {
 	for _, result := range results {
 		latest = max(latest, result.GetEpoch())
 	}
-	// A split's pending child gives no result.
-	if behind := slices.IndexFunc(results, func(r *control.Result) bool { return r != nil && r.Epoch == 0 }); behind >= 0 && latest > 0 {
-		return 0, status.Errorf(codes.Unavailable, "shard %d has yet to hear that the upgrade is final: try again", behind)
-	}
-	return latest, nil
+	return latest
 }

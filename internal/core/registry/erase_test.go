@@ -225,15 +225,6 @@ func TestAnErasureEndsTheLatestEpochInEveryShard(t *testing.T) {
 	}
 }
 
-func TestAnErasureHasAnEpochOnlyIfEveryShardThatAnswersHas(t *testing.T) {
-	if got, err := latestEpoch([]*control.Result{{Epoch: 5}, nil, {Epoch: 3}}); got != 5 || err != nil {
-		t.Errorf("beside a pending child it is %d: %v", got, err)
-	}
-	if got, err := latestEpoch([]*control.Result{{}, {}}); got != 0 || err != nil {
-		t.Errorf("at the fourth level it is %d: %v", got, err)
-	}
-}
-
 func TestOnlyACallThatHandsKeysOverEndsAnEpochThoughItFailsHalfway(t *testing.T) {
 	for i := range 2 * 16 {
 		byRemoval, commands := i%2 == 1, i/2 // before a first try fails

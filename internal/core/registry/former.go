@@ -23,8 +23,6 @@ type formers struct {
 	contested, takenUp map[name]bool
 	// told is what their shards have said.
 	told map[name]*control.Former
-	// judged is false below the fifth level.
-	judged bool
 }
 
 func (g Registry) judgeFormers(ctx context.Context, listed *enrolment) (formers, error) {
@@ -43,7 +41,6 @@ func (g Registry) judgeFormers(ctx context.Context, listed *enrolment) (formers,
 	if err != nil {
 		return f, err
 	}
-	f.judged = true
 	overtaken := namesOf(listed.overtaken)
 	var all []*control.Former
 	var euis []uint64
@@ -104,7 +101,7 @@ func namesOf(refs []*control.SessionRef) map[name]bool {
 
 // stale returns those of a call's sessions that have ended, and must not come back. A tombstone refuses some more.
 func (f formers) stale(listed enrolment, k kin) (stale []*control.SessionRef) {
-	if !f.judged || len(listed.earlier)+len(listed.beside) == 0 {
+	if len(listed.earlier)+len(listed.beside) == 0 {
 		return nil
 	}
 	displaced, refused := liveByMeter(listed.earlier, k.rows), map[uint64]bool{}

@@ -128,7 +128,7 @@ func (g Registry) describeWithBequests(ctx context.Context, refs []*control.Sess
 		if rest := results[number].Sessions; len(rest) > 0 && rest[0].DevAddr == ref.DevAddr && record.ShortID(rest[0].Session) == ref.ShortId {
 			rest[0].Shard, results[number].Sessions = uint32(number), rest[1:]
 			var trace []byte
-			if traces := results[number].Traces; len(traces) == len(rest) { // it has none below the fifth level
+			if traces := results[number].Traces; len(traces) == len(rest) {
 				trace, results[number].Traces = traces[0], traces[1:]
 			}
 			each(ref.DevEui, rest[0], bequest{trace, resumed[ref.DevEui]})

@@ -120,8 +120,6 @@ func (d *delivery) decrypt(keys *frame.Session, fcnt uint32) (u frame.Uplink, fi
 		d.fingerprint = frame.Fingerprint{}
 		return u, d.fingerprint[:]
 	}
-	// Before the third level a relay's frame takes the AppSKey, which is wrong. But that is
-	// what those logs gave, and they must go on giving the same bytes. They are never served.
 	port := u.Header.Port
 	stream := keys.KeyStream(port)
 	d.payload = append(d.payload[:0], u.Payload...)

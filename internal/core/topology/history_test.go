@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/pki"
 )
 
@@ -64,17 +63,5 @@ func TestALaterRestoreOutranksEveryHistory(t *testing.T) {
 	restored := &api.Topology{Version: 1, Revoked: []*api.Revocation{pki.BarEarlierNodes(1_800_000_000)}}
 	if Compare(restored, lost) <= 0 || Compare(lost, restored) >= 0 {
 		t.Error("a client would keep the lost cluster's topology")
-	}
-}
-
-func TestNoUpgradeIsFinalWhileTheTopologyLacksASplit(t *testing.T) {
-	replica := &api.ReplicaStatus{UnknownChildren: []uint32{4, 5}}
-	cluster := &api.ClusterStatus{Nodes: []*api.NodeStatus{{Level: levels.Newest, Replicas: []*api.ReplicaStatus{replica}}}}
-	if CheckRaise(cluster, levels.Newest) == nil {
-		t.Error("the way back to the release that takes the children in would be closed")
-	}
-	replica.UnknownChildren = nil
-	if err := CheckRaise(cluster, levels.Newest); err != nil {
-		t.Error(err)
 	}
 }

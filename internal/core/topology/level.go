@@ -2,7 +2,6 @@ package topology
 
 import (
 	"fmt"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -44,8 +43,6 @@ func CheckRaise(cluster *api.ClusterStatus, level uint32) error {
 			return fmt.Errorf("node %d does not answer, so its release is unknown: start it, or replace it", node.Id)
 		case node.Level < level:
 			return fmt.Errorf("node %d reads formats only up to level %d: upgrade it first", node.Id, node.Level)
-		case slices.ContainsFunc(node.Replicas, func(r *api.ReplicaStatus) bool { return len(r.UnknownChildren) > 0 }):
-			return fmt.Errorf("node %d has a split that the topology lacks, and only the release before can take that in: see `reweave status`", node.Id)
 		}
 	}
 	return nil

@@ -84,9 +84,7 @@ func (c *Cluster) create(ctx context.Context) error {
 		return err
 	}
 	args := []string{"cluster", "init", "--shards", strconv.Itoa(c.record.Shards), "--reading-bytes", strconv.Itoa(c.record.ReadingBytes)}
-	if size != topology.Replicas || size != topology.SizeFor(count) { // release 0.5 has no such flag
-		args = append(args, "--replicas", strconv.Itoa(size))
-	}
+	args = append(args, "--replicas", strconv.Itoa(size))
 	args = append(args, "--", config.Dir)
 	for i := range count {
 		m := member{ID: uint32(i + 1)}

@@ -36,7 +36,7 @@ var bugs = []bug{
 
 	// These were faults of a release.
 	{"a copy that comes late meets no sibling", "TestSpooledCopiesOfOneTransmissionMeet", []edit{{"core/shard/apply.go", "if h.Report.Late() {", "if false {"}}},
-	{"frames lose their claim when a second import overtakes their retry", singleMix + "mistakes", []edit{{"core/shard/retry/round.go", "k.legacyProlong(pop(&r.frames).addr)", "r.vacant = append(r.vacant, pop(&r.frames).addr)"}}},
+	{"frames lose their claim when a second import overtakes their retry", singleMix + "mistakes", []edit{{"core/shard/retry/round.go", "pop(&r.frames)\n\t\t\tused++", "r.vacant = append(r.vacant, pop(&r.frames).addr)\n\t\t\tused++"}}},
 	{"frames lose their claim when an EUI is corrected", singleMix + "mistakes", []edit{{"core/shard/counters/join.go", "s.join(r, s.copyOf(other),", "delete(s.keptOnly, other)\ns.join(r, s.copyOf(other),"}}},
 	{"a frame that meets its meter's removal is not kept", singleMix + "removals", []edit{{"core/shard/deliver.go", "if d.whyUnusable(&o) != api.Reason_REASON_UNSPECIFIED {", "if false {"}}},
 	{"a mark counts though its node has since lived elsewhere", overlappingMix + "relays", []edit{
@@ -131,7 +131,7 @@ var bugs = []bug{
 		{"core/search/mixed.go", "mostAddresses = 3", "mostAddresses = 300"},
 		{"core/search/mixed.go", "togetherFor = 3 * patience", "togetherFor = 300 * patience"},
 	}},
-	{"a backlog's counters compete with radio loss for room", "TestABacklogOfDaysIsDeliveredInAFleetWithRadioLoss", []edit{{"core/shard/counters/holes.go", "if !s.fourthLevel {", "if true {"}}},
+	{"a backlog's counters compete with radio loss for room", "TestABacklogOfDaysIsDeliveredInAFleetWithRadioLoss", []edit{{"core/shard/counters/holes.go", "if counters.to > floor {", "if counters.to > floor {\n\t\ts.gaps.add(s.r, run{max(counters.from, floor), counters.to}, s.clock+OpenFor)\n\t\ts.trimGaps(s.r, s.clock, s.dropped)\n\t} else if false {"}}},
 	{"the log is not synced", "TestOverlappingFaults", []edit{{"replica/wal/write.go", "mustSync(s.file)\n\tl.written.end", "l.written.end"}}},
 }
 

@@ -272,15 +272,17 @@ func TestAnAcceptedLossKeepsTheReadingsThatOneSurvivorLacks(t *testing.T) {
 	scenario(t, 100, withGaps, func(c *cluster) {
 		c.withoutMajority(func() {
 			leader, gapped, away := c.fillGapWithAHole()
-			for _, m := range c.active() {
-				m.unplug()
-			}
-			leader.disk.Restore(fake.Image{})
-			gapped.start()
-			away.start()
-			c.wait(4 * time.Second)
-			c.acceptLoss()
-			c.await("the mending", patience, func() bool { r := c.replicaOn(gapped, 0); return r.GetReady() && !r.Damaged })
+			c.quietly(func() { // readings that are under way as the power fails may come twice after the jump
+				for _, m := range c.active() {
+					m.unplug()
+				}
+				leader.disk.Restore(fake.Image{})
+				gapped.start()
+				away.start()
+				c.wait(4 * time.Second)
+				c.acceptLoss()
+				c.await("the mending", patience, func() bool { r := c.replicaOn(gapped, 0); return r.GetReady() && !r.Damaged })
+			})
 		})
 	})
 }

@@ -235,7 +235,10 @@ func TestCommandsOutlastCutsAtTwoNodesOfFive(t *testing.T) {
 		c := newCluster(1)
 		c.nodes, c.size, c.shards, c.rate = 5, 5, 10, 3
 		tryEachNode := func() (tickets, imports int) {
-			request := &api.PutMetersRequest{Meters: []*api.Meter{listing(1<<32, c.newSession())}}
+			request := &api.PutMetersRequest{}
+			for i := range uint64(50) { // so that it needs every shard's leader
+				request.Meters = append(request.Meters, listing(1<<32+i, c.newSession()))
+			}
 			for _, m := range c.machines {
 				c.do("an import", func() {
 					admin := api.NewAdminClient(channel{c.clients, m.id, operator})

@@ -140,7 +140,7 @@ func groupsOf(status *api.ClusterStatus) []Group {
 	return slices.DeleteFunc(followSplits(groups), func(g Group) bool { return topology.Unused(placements[g.ID]) })
 }
 
-// isCurrent also holds during a change of membership, in which a leader serves though it is not ready. A node below level 5 sets only Ready.
+// isCurrent also holds during a change of membership, in which a leader serves though it is not ready.
 func isCurrent(r *api.ReplicaStatus) bool { return r.GetCurrent() || r.GetReady() }
 
 // leaderSinceItAnswered returns a node that took over after it gave its status, or 0. A current replica of the newest term shows that.

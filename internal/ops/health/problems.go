@@ -174,7 +174,7 @@ func splitLost(groups []Group) Problem {
 	slices.Sort(holders)
 	return Problem{Kind: "split_lost", State: Unavailable, Risk: AtRisk, Data: spooled,
 		What: "Nodes that were given up as lost had split " + nameGroups(groups) + ", and the cluster lacks the children. Those meters' reports are refused, and readers fail.",
-		Do: "The release of level 4 takes the children in, if the upgrade from it is not final yet. Otherwise accept the loss again: " +
+		Do: "Accept the loss again: " +
 			"stop " + nameNumbers("node", slices.Compact(holders)) + " together, move their data directories aside and keep them, and start the nodes empty. " +
 			"Then run `reweave cluster accept-loss --yes`, and import your meter list again. " +
 			"In every shard, the cluster loses what only those nodes hold, so first let consumers read what they can."}

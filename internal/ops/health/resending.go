@@ -109,7 +109,7 @@ func (all *Resending) note() string {
 		means string
 	}{
 		{Sending, "Still sending"},
-		{NoAnswer, "No answer, since they are away, not admitted, or of release 0.5"},
+		{NoAnswer, "No answer, since they are away or not admitted"},
 		{Partial, "Could not cover that time, so the readings that only they heard may be lost"},
 	} {
 		if stations := all.In(kind.state); len(stations) > 0 {

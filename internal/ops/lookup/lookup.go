@@ -111,8 +111,5 @@ func CheckNoneIsAnID(ctx context.Context, cluster Finder, names ...Name) error {
 			return Unknown(fmt.Sprintf("%s could be an EUI, and is the external id of meter %s: write id: or eui: before it", m.ExternalId, frame.EUI64(m.DevEui)))
 		}
 	}
-	if status.Code(err) == codes.Unimplemented { // release 0.5 has no ids
-		return nil
-	}
 	return err
 }

@@ -30,7 +30,7 @@ func AskDaily(ctx context.Context, from Source, period Period, now time.Time) (R
 		d := Day{row.Name, sum, sum}
 		if row.day > 0 {
 			request := &api.AccountsRequest{SinceDay: row.day, UntilDay: row.day}
-			accounts, err := askAccounts(ctx, from, request)
+			accounts, err := from.GetAccounts(ctx, request)
 			if err != nil {
 				return r, err
 			}

@@ -72,15 +72,6 @@ func eachPageAtOnce(ctx context.Context, registry Registry, top *api.Topology, n
 	return shards.Wait()
 }
 
-// CountCurrent counts the sessions that have not been replaced.
-func CountCurrent(ctx context.Context, from Registry, top *api.Topology) (sessions uint64, err error) {
-	err = eachPage(ctx, from, top, &api.ListMetersRequest{CountOnly: true, UnlessSuperseded: true}, func(page *api.MeterPage) error {
-		sessions += uint64(page.Count)
-		return nil
-	})
-	return sessions, err
-}
-
 // NotPutSince counts the current sessions that have not been put since the recovery with some number, and names the meters of up to most.
 func NotPutSince(ctx context.Context, from Registry, top *api.Topology, recovery uint32, most int) (sessions uint64, euis []uint64, err error) {
 	request := &api.ListMetersRequest{UnlessSuperseded: true, UnlessPutSince: recovery}

@@ -5,7 +5,6 @@ package report
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -120,22 +119,13 @@ func Ask(ctx context.Context, from Source, period Period, now time.Time) (r Repo
 		return r, err
 	}
 	request.SilentSinceDay = Silent(now).SilentSinceDay
-	accounts, err := askAccounts(ctx, from, request)
+	accounts, err := from.GetAccounts(ctx, request)
 	if err != nil {
 		return r, err
 	}
 	r = New(request, accounts, now)
 	r.Silent = accounts.GetSilentMeters()
 	return r, nil
-}
-
-// askAccounts refuses the answer of nodes that have ignored a part of the request.
-func askAccounts(ctx context.Context, from Source, request *api.AccountsRequest) (*api.Accounts, error) {
-	accounts, err := from.GetAccounts(ctx, request)
-	if err == nil && (accounts.UntilDay != request.UntilDay || request.SilentSinceDay > 0 && accounts.SilentMeters == nil) {
-		return nil, errors.New("a report needs release 0.5 or later on every node")
-	}
-	return accounts, err
 }
 
 // everyDay also has a row for each day with no readings, so that an outage of a whole day shows.

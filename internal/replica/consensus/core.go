@@ -177,9 +177,8 @@ type Core struct {
 	applied EntryID
 	members membership
 	peers   map[NodeID]*peer
-	// termEnds are those before applied. They go into a Point only if fourth is set.
+	// termEnds are those before applied.
 	termEnds termEnds
-	fourth   bool
 	// absentee is as last kept.
 	absentee Absentee
 

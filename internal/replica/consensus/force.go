@@ -54,17 +54,17 @@ func (c *Core) spreadForceAgain() {
 	}
 }
 
-// shouldYield says whether a sound survivor should go on in this one's place. One of the last release would not.
+// shouldYield says whether a sound survivor should go on in this one's place.
 // A machine that has yet to replay its log would miss what was rightly trimmed.
 func (c *Core) shouldYield() bool {
 	replayed := !c.loading && c.Urgency() == NoReplay
-	return c.fourth && c.gap == nil && (c.damaged || replayed && c.opts.Truncated != nil && c.opts.Truncated())
+	return c.gap == nil && (c.damaged || replayed && c.opts.Truncated != nil && c.opts.Truncated())
 }
 
 // leavesForceTo says whether another survivor should begin the lineage, rather than this one.
 func (c *Core) leavesForceTo(id NodeID) bool {
 	p, last := c.peer(id), c.usefulLast()
-	lends := c.fourth && c.offersEntries(id)
+	lends := c.offersEntries(id)
 	sound := c.gap == nil && !c.yields && last.Index > 0
 	switch {
 	case c.now-p.greeted >= forceDelay && !lends:
@@ -75,7 +75,7 @@ func (c *Core) leavesForceTo(id NodeID) bool {
 		return last.Before(p.last) && slices.Contains(c.exhausted, id)
 	case last != p.last:
 		return last.Before(p.last)
-	case c.fourth && !lends && !sound && last.Index > 0:
+	case !lends && !sound && last.Index > 0:
 		return true
 	}
 	return id < c.opts.ID && slices.Contains(c.placement().Nodes, id)
@@ -110,7 +110,7 @@ func (c *Core) tickForce() {
 		return
 	}
 	switch {
-	case c.fourth && c.loading, c.awaitsFetch(): // a machine knows of no damage until it has loaded
+	case c.loading, c.awaitsFetch(): // a machine knows of no damage until it has loaded
 		c.forceAt = c.now + 1
 	case c.shouldYield() && !c.yields:
 		c.Force() // again, since the others have left it to this one
@@ -119,7 +119,7 @@ func (c *Core) tickForce() {
 		case gatheredSome:
 			c.forceAt = c.now + 1
 		case gatheredAll:
-			if !c.settleDoubts() || c.fourth && c.Urgency() != NoReplay { // it may yet have to yield
+			if !c.settleDoubts() || c.Urgency() != NoReplay { // it may yet have to yield
 				c.forceAt = c.now + 1
 			} else {
 				c.goOn()

@@ -31,7 +31,7 @@ const (
 
 // skipping is what a replica needs in order to skip, or to have another skip.
 type skipping struct {
-	final, damaged bool
+	maySkip, damaged bool
 	// soundTo is what was backed when the machine last knew of no damage, or else the commit index at the start. What came later may have been applied by no
 	// sound replica, so the log is kept while it reaches back that far. A member that is away could apply it, and mend the others.
 	soundTo uint64
@@ -43,8 +43,8 @@ type skipping struct {
 	borrowsUntil ticks
 }
 
-// Final says whether every member can read a Skip, and a record with a gap.
-func (c *Core) Final(on bool) { c.final = on }
+// MaySkip says whether the replica may skip entries, and have a gap in its log.
+func (c *Core) MaySkip(on bool) { c.maySkip = on }
 
 // Damaged says whether the machine's side files lack something that it has yet to fetch.
 func (c *Core) Damaged(on bool) {
@@ -55,7 +55,7 @@ func (c *Core) Damaged(on bool) {
 
 // keepsLastCopy says whether the log may have entries that no sound replica has applied.
 func (c *Core) keepsLastCopy() bool {
-	return c.final && (c.damaged || c.loading) && c.soundTo >= c.log.base.Index // the damage may be older than this process
+	return c.maySkip && (c.damaged || c.loading) && c.soundTo >= c.log.base.Index // the damage may be older than this process
 }
 
 // resumes returns the point from which the log goes on, for a machine that is at p.
@@ -137,7 +137,7 @@ func (c *Core) Backed() uint64 {
 // orderSkips tells the voters that hold up this leader's commits to skip.
 func (c *Core) orderSkips() {
 	waited := c.now - c.committedAt
-	if !c.final || waited < skipHopelessAfter || c.gap != nil || c.narrow != nil {
+	if !c.maySkip || waited < skipHopelessAfter || c.gap != nil || c.narrow != nil {
 		return
 	}
 	to := min(c.backed(), c.applied.Index)

@@ -329,7 +329,7 @@ func (c *Core) Retains() (at Position, ok bool) {
 	l := &c.log
 	oldest := l.lastIndex()
 	for _, index := range []uint64{c.mark.backed, c.soundTo} {
-		if c.final && index >= l.base.Index { // a follower may have to lead at any moment
+		if c.maySkip && index >= l.base.Index { // a follower may have to lead at any moment
 			oldest = min(oldest, index)
 		}
 	}

@@ -349,9 +349,6 @@ func (c *Core) Point() Point {
 	if c.gap != nil {
 		return c.stopped
 	}
-	p := Point{Applied: c.applied, members: *cmp.Or(c.narrow, &c.members)}
-	if c.fourth {
-		p.termEnds = c.termEnds
-	}
+	p := Point{Applied: c.applied, members: *cmp.Or(c.narrow, &c.members), termEnds: c.termEnds}
 	return p
 }

@@ -19,9 +19,6 @@ func (ends termEnds) with(end EntryID) termEnds {
 	return append(slices.Clip(ends[max(0, len(ends)+1-mostTermEnds):]), end)
 }
 
-// Fourth says whether every member can read a Point that has the ends of terms.
-func (c *Core) Fourth(on bool) { c.fourth = on }
-
 // termInDoubt is the term of the proposals that this replica has, and does not know to be committed.
 func (c *Core) termInDoubt() uint64 { return c.log.id(min(c.commit, c.log.lastIndex())).Term }
 

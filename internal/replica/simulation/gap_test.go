@@ -116,10 +116,10 @@ func TestSlowDiskThatHasStoodAsideSkips(t *testing.T) {
 }
 
 // The message and the record are both of the third level.
-func TestNoNodeSkipsBeforeAnUpgradeIsFinal(t *testing.T) {
+func TestNoNodeSkipsUnlessItMay(t *testing.T) {
 	gapScenario(t, func(w *world) {
 		_, b, c := w.cast()
-		w.unfinished = true
+		w.neverSkips = true
 		w.fallBehind(c)
 		b.kill()
 		c.start()

@@ -220,7 +220,6 @@ func (l *life) do(f func(*life)) {
 	case l.paused:
 		l.deferred = append(l.deferred, f)
 	default:
-		l.core.Fourth(!l.unfinished)
 		f(l)
 		l.core.Flush()
 		if !l.replayDue && l.core.Urgency() != consensus.NoReplay {
@@ -271,7 +270,7 @@ func (l *life) tick() {
 	l.core.Full(l.full)
 	l.core.Damaged(l.damaged && l.unloaded == nil)
 	l.core.Overgrown(l.overgrown)
-	l.core.Final(!l.unfinished)
+	l.core.MaySkip(!l.neverSkips)
 	l.ticks++
 	if l.ticks%consensus.HeartbeatEvery == 0 {
 		l.ping()
@@ -436,7 +435,7 @@ func (l *life) checkpoint(spare bool) {
 	var awaitBacking func()
 	awaitBacking = func() {
 		switch {
-		case l.unfinished || l.core.Backed() >= p.Applied.Index:
+		case l.neverSkips || l.core.Backed() >= p.Applied.Index:
 			l.saveState(p, state, release)
 		case l.now < giveUp:
 			l.later(10*ms, awaitBacking)

@@ -160,7 +160,7 @@ func TestACrashLoopProvesNoOldMark(t *testing.T) {
 				w.wait(time.Second)
 			}
 		}
-		w.unfinished = true // so that nobody skips
+		w.neverSkips = true
 		w.intercept = func(_, to id, m consensus.Message) bool {
 			return m.Kind == consensus.Append && (to == c.id || to == b.id && b.bad)
 		}

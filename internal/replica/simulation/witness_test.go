@@ -30,7 +30,7 @@ func (w *world) rewrite(change func(from, to id, m *consensus.Message) bool) {
 func TestHalfACatchingUpProvesNoMark(t *testing.T) {
 	forSeeds(t, *seeds/30, func(seed uint64) (*world, error) {
 		w := newWorld(seed, newToy)
-		w.keepVote, w.unfinished = voteTimes[1], true // so that nobody skips
+		w.keepVote, w.neverSkips = voteTimes[1], true
 		return w, w.play(3, trio, func() {
 			a, b := w.node(1), w.node(2)
 			w.place(a.id, trio...)

@@ -88,8 +88,8 @@ type world struct {
 	// restored says that the group begins in a lineage, as one from a backup does.
 	restored bool
 	zones    [maxNodes + 1]string
-	// unfinished says that an upgrade is not final, and snapshotTakes is the least time for a snapshot.
-	unfinished      bool
+	// neverSkips says that no replica may skip entries, and snapshotTakes is the least time for a snapshot.
+	neverSkips      bool
 	snapshotTakes   time.Duration
 	weather         weather
 	nodes           []*node

@@ -77,7 +77,7 @@ func (s Service) recordErasure(ctx context.Context, record *control.ErasureRecor
 
 // Unerased returns the nodes on which an erasure is incomplete, as api.RemoveMetersResponse describes them.
 func Unerased(cluster *api.ClusterStatus) (unreached, silent []uint32) {
-	// Below the fifth level, only a shard's term shows its loss.
+	// Only a shard's term shows a loss that release 0.5 accepted.
 	overruled := topology.FollowsLoss(cluster.Topology) || slices.ContainsFunc(cluster.Nodes, func(n *api.NodeStatus) bool {
 		return slices.ContainsFunc(n.Replicas, func(r *api.ReplicaStatus) bool { return consensus.Lineage(r.Term) != 0 })
 	})

@@ -24,7 +24,7 @@ func settleTime(r *api.RemoveMetersRequest, top *api.Topology, now time.Time) er
 	case r.AtUnixMs == 0:
 		return nil
 	case restore == nil || r.KeepSettings:
-		return status.Error(codes.InvalidArgument, "a time is only for a removal or an erasure after the restore of a backup of level 5: leave it out")
+		return status.Error(codes.InvalidArgument, "a time is only for a removal or an erasure after a restore: leave it out")
 	case at.Unix() < int64(recall.SinceS):
 		return status.Errorf(codes.InvalidArgument, "the backup is of %s, so it already has what was done at %s: check that time and its zone",
 			time.Unix(restore.BackupUnix, 0).UTC().Format(time.RFC3339), at.UTC().Format(time.RFC3339))

@@ -3,7 +3,6 @@ package feedserver
 import (
 	"cmp"
 	"context"
-	"errors"
 	"io"
 	"math"
 	"slices"
@@ -19,7 +18,6 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shardmap"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/simulation/virtual"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/feed"
@@ -284,21 +282,6 @@ func TestAReaderGetsTheSoundRecordsBeforeOneThatFails(t *testing.T) {
 	if _, err := f.sendBatch(s.share(&sent), math.MaxUint64, false); err != nil || f.offset != first.End || asked != 3 {
 		t.Errorf("it got to %d, and not %d, in %d looks: %v", f.offset, first.End, asked, err)
 	}
-}
-
-func TestAReplayFromBeforeErasuresIsStoppedByOne(t *testing.T) {
-	s := serving(t, new(erased.List).With([]uint64{7}, nil, erased.Ends{Readings: 10}, 0, record.NoEpoch))
-	var sent firstBatch
-	err := s.Replay(&api.ReplayRequest{Span: &api.Span{To: 10}}, &grpc.GenericServerStream[api.ReplayRequest, api.ReadingBatch]{ServerStream: &sent})
-	if len(sent.from) == 0 && status.Code(err) != codes.FailedPrecondition {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, "U14-replay-to-earlier-consumer", func() error {
-		if len(sent.from) > 0 {
-			return errors.New("it was sent the places of erased readings")
-		}
-		return nil
-	})
 }
 
 func (*batchesSent) Context() context.Context { return context.Background() }

@@ -108,13 +108,12 @@ func (n *Node) Open() (err error) {
 		Applied: n.feeds.Applied, Strained: func() bool { return n.intake.Decision().ShortOfCPU }, Keys: keys,
 	}, replica.Config{
 		Transport: transport{n.mesh, n.Network, n.feeds}, Marks: n.Marks, KeepVote: n.KeepVote, Cores: n.Cores, DiskBytes: n.LogSizedFor,
-		Lost: func(peer replica.NodeID) bool { return !n.mesh.Alive(uint32(peer)) }, Final: func() bool { return true }, Fourth: func() bool { return true },
+		Lost: func(peer replica.NodeID) bool { return !n.mesh.Alive(uint32(peer)) },
 		RoundTrip: func(peer replica.NodeID) time.Duration {
 			trip, _ := n.mesh.RoundTrip(uint32(peer))
 			return trip
 		},
-		Zone:    func(id replica.NodeID) string { return topology.Find(n.layout.Get(), uint32(id)).GetZone() },
-		GivesUp: func() bool { return true },
+		Zone: func(id replica.NodeID) string { return topology.Find(n.layout.Get(), uint32(id)).GetZone() },
 		TakenEra: func(group replica.GroupID, empty bool) uint64 {
 			return topology.TakenEra(n.layout.Get(), int(group), empty)
 		},

@@ -24,8 +24,6 @@ import (
 // A mesh.Wanted is any number of these, little-endian:
 //
 //	| shard that holds the copy (4) | its number there (8) | size of the rest (2) | report | epoch (4) | seconds waited (4) |
-//
-// A node of release 0.5 sends no age, and takes one for a report that is cut short.
 const wantedHeader, wantedAge = 14, 8
 
 // mostWanted bytes make a list that goes without waiting for the pulse.

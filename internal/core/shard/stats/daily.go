@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
@@ -175,6 +174,3 @@ func (b *dailyTotals) from() uint32 {
 
 // survey works out what follows from a table that has just been loaded.
 func (b *dailyTotals) survey() { b.between(1, 0, func(a account) { b.noteDay(a.day()) }) }
-
-// DayOf returns the day on which a report was heard, as a session's row has that of its last reading.
-func DayOf(r record.Report) uint16 { return uint16(dayOf(r.UnixMs())) }
