@@ -175,7 +175,7 @@ type Meter struct {
 	KeepAdr          bool `protobuf:"varint,52,opt,name=keep_adr,json=keepAdr,proto3" json:"keep_adr,omitempty"`
 	KeepOtherFormats bool `protobuf:"varint,53,opt,name=keep_other_formats,json=keepOtherFormats,proto3" json:"keep_other_formats,omitempty"`
 	// Its network server uses this session, as it may another meter's with the same address and network key.
-	// Such a pair is a conflict, but from format level 4 on both are stored, and neither delivers until one is removed.
+	// Such a pair is a conflict, but both are stored, and neither delivers until one is removed.
 	InUse bool `protobuf:"varint,54,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
 	// Leave it out if the meter has been removed or erased, since what the caller knows of it may be older than that.
 	UnlessRemoved bool `protobuf:"varint,55,opt,name=unless_removed,json=unlessRemoved,proto3" json:"unless_removed,omitempty"`
@@ -183,29 +183,29 @@ type Meter struct {
 	// Below format level 7, only erasures count.
 	UnlessErasedAfter *uint64 `protobuf:"fixed64,240,opt,name=unless_erased_after,json=unlessErasedAfter,proto3,oneof" json:"unless_erased_after,omitempty"`
 	// Sessions that its network server had before this one, named as in SessionInfo. If one of those has been put late, and so has
-	// replaced this one, this one becomes current again, provided that it is still live. A node of release 0.6 ignores this.
+	// replaced this one, this one becomes current again, provided that it is still live.
 	LaterThan []uint64 `protobuf:"fixed64,241,rep,packed,name=later_than,json=laterThan,proto3" json:"later_than,omitempty"`
 	// If the meter is new, another system has delivered its readings below next_fcnt, so close those counters to
-	// all but the frames that are already kept. Before format level 5, every new meter is put so.
+	// all but the frames that are already kept.
 	Handover bool `protobuf:"varint,70,opt,name=handover,proto3" json:"handover,omitempty"`
 	// With handover: an earlier one had a counter that was over 128 too high, so open those from next_fcnt on, unless a reading has borne it out.
-	// Without this, a second handover opens nothing, since its list may be the older one. It needs format level 6.
+	// Without this, a second handover opens nothing, since its list may be the older one.
 	Reopen bool `protobuf:"varint,213,opt,name=reopen,proto3" json:"reopen,omitempty"`
 	// The version of the frame to expect of it until it is heard: 1 or 2. Both are read in any case. If 0,
-	// the meter keeps its own, and a new one has 1. It is stored from format level 5 on.
+	// the meter keeps its own, and a new one has 1.
 	FrameVersion uint32 `protobuf:"varint,71,opt,name=frame_version,json=frameVersion,proto3" json:"frame_version,omitempty"`
 	// The operator's own name for the meter, such as its serial number: one line of up to 64 bytes. It stays until the
-	// meter is erased. If absent, the meter keeps its own, and the empty one takes that away. It needs format level 5.
+	// meter is erased. If absent, the meter keeps its own, and the empty one takes that away.
 	ExternalId *string `protobuf:"bytes,200,opt,name=external_id,json=externalId,proto3,oneof" json:"external_id,omitempty"`
-	// A known meter keeps its own profile, and takes the header that is given. In PutMeters, a node of release 0.6 ignores this.
+	// A known meter keeps its own profile, and takes the header that is given.
 	KeepProfile bool `protobuf:"varint,201,opt,name=keep_profile,json=keepProfile,proto3" json:"keep_profile,omitempty"`
-	// The operator does not hold the AppSKey, so app_s_key is empty, and readings are delivered as ciphertext. It needs format level 5.
+	// The operator does not hold the AppSKey, so app_s_key is empty, and readings are delivered as ciphertext.
 	NoAppSKey bool `protobuf:"varint,202,opt,name=no_app_s_key,json=noAppSKey,proto3" json:"no_app_s_key,omitempty"`
 	// With no_app_s_key: that key's fingerprint, as in a Reading. Without it, no frame of version 2 is delivered.
 	AppSKeyFingerprint []byte `protobuf:"bytes,203,opt,name=app_s_key_fingerprint,json=appSKeyFingerprint,proto3" json:"app_s_key_fingerprint,omitempty"`
-	// With no_app_s_key: a live session that is not suspended keeps the key or the fingerprint that it has. Below format level 6 it loses that.
+	// With no_app_s_key: a live session that is not suspended keeps the key or the fingerprint that it has.
 	KeepAppSKey bool `protobuf:"varint,210,opt,name=keep_app_s_key,json=keepAppSKey,proto3" json:"keep_app_s_key,omitempty"`
-	// When the meter got this AppSKey in place of the one that its session had before. It needs format level 6. If it is absent, the
+	// When the meter got this AppSKey in place of the one that its session had before. If it is absent, the
 	// earlier frames that cannot show their key are kept until a put has it, provided that the session was suspended or disabled, or in_use
 	// is set. Any other change then counts as the correction of a key that the meter never used.
 	AppSKeySince *KeyChange `protobuf:"bytes,212,opt,name=app_s_key_since,json=appSKeySince,proto3" json:"app_s_key_since,omitempty"`
@@ -1231,14 +1231,14 @@ type RemoveMetersRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	DevEuis []uint64               `protobuf:"fixed64,1,rep,packed,name=dev_euis,json=devEuis,proto3" json:"dev_euis,omitempty"`
 	Ticket  []byte                 `protobuf:"bytes,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	// From format level 4 on, the meters' settings stay until they are removed without this. A put with in_use takes them up.
+	// The meters' settings stay until they are removed without this. A put with in_use takes them up.
 	KeepSettings bool `protobuf:"varint,3,opt,name=keep_settings,json=keepSettings,proto3" json:"keep_settings,omitempty"`
-	// With keep_settings: the sessions that their network server has now. From format level 6 on, a new one is stored as disabled, unless its
+	// With keep_settings: the sessions that their network server has now. A new one is stored as disabled, unless its
 	// meter was removed, or is unknown and lacks store_if_unknown. If the meter was enabled until now, that session delivers what has been heard so far.
 	// A stored one with another AppSKey is suspended, as under Meter.keys_change_together.
 	Sessions []*Meter `protobuf:"bytes,4,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	// After a restore: when the lost cluster removed or erased these meters. What was heard before then is treated as it was there,
-	// and so is what was heard afterwards. A call without keep_settings needs it until a restore of level 5 has been opened.
+	// and so is what was heard afterwards. A call without keep_settings needs it until a restore has been opened.
 	AtUnixMs      int64 `protobuf:"varint,5,opt,name=at_unix_ms,json=atUnixMs,proto3" json:"at_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1701,7 +1701,7 @@ type SessionInfo struct {
 	// Its frames are kept and not delivered; see Meter.keys_change_together.
 	Suspended bool `protobuf:"varint,15,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	// The profile of its latest readings, which shows whether new firmware has reached
-	// it. Unspecified until the session's first reading at format level 3.
+	// it. Unspecified until the session's first reading.
 	Sends     Profile `protobuf:"varint,20,opt,name=sends,proto3,enum=reweave.v1.Profile" json:"sends,omitempty"`
 	IntervalS uint32  `protobuf:"varint,30,opt,name=interval_s,json=intervalS,proto3" json:"interval_s,omitempty"`
 	// It has been replaced, and has had new readings since.
@@ -2452,9 +2452,9 @@ type ListMetersRequest struct {
 	NowUnixMs int64 `protobuf:"varint,30,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
 	// List none, and count only the meters at the shard's most crowded address.
 	MostCrowded bool `protobuf:"varint,71,opt,name=most_crowded,json=mostCrowded,proto3" json:"most_crowded,omitempty"`
-	// Leave out the sessions that have been replaced. Release 0.5 ignores this.
+	// Leave out the sessions that have been replaced.
 	UnlessSuperseded bool `protobuf:"varint,210,opt,name=unless_superseded,json=unlessSuperseded,proto3" json:"unless_superseded,omitempty"`
-	// From format level 6 on: leave out those that have been put while the cluster was shut after its restore or accepted loss of this number, from 1.
+	// Leave out those that have been put while the cluster was shut after its restore or accepted loss of this number, from 1.
 	UnlessPutSince uint32 `protobuf:"varint,250,opt,name=unless_put_since,json=unlessPutSince,proto3" json:"unless_put_since,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -2850,7 +2850,7 @@ type NodeStatus struct {
 	Ready   bool    `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
 	Version string  `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
 	UptimeS float64 `protobuf:"fixed64,5,opt,name=uptime_s,json=uptimeS,proto3" json:"uptime_s,omitempty"`
-	// Its time of day. Release 0.5 gives none.
+	// Its time of day.
 	NowUnixMs      int64   `protobuf:"varint,210,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
 	CpuS           float64 `protobuf:"fixed64,6,opt,name=cpu_s,json=cpuS,proto3" json:"cpu_s,omitempty"`
 	ResidentBytes  uint64  `protobuf:"varint,7,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
@@ -2898,9 +2898,8 @@ type NodeStatus struct {
 	// With detail: what it remembers of all nodes' traffic, which outlasts their disks.
 	ClusterReports *ReportsSince `protobuf:"bytes,52,opt,name=cluster_reports,json=clusterReports,proto3" json:"cluster_reports,omitempty"`
 	// Of the shards that it leads: for each reason, up to 100 meters with the most frames.
-	TroubledMeters []*TroubledMeter `protobuf:"bytes,70,rep,name=troubled_meters,json=troubledMeters,proto3" json:"troubled_meters,omitempty"`
-	// From level 5 on.
-	SecondPass *SecondPassStatus `protobuf:"bytes,75,opt,name=second_pass,json=secondPass,proto3" json:"second_pass,omitempty"`
+	TroubledMeters []*TroubledMeter  `protobuf:"bytes,70,rep,name=troubled_meters,json=troubledMeters,proto3" json:"troubled_meters,omitempty"`
+	SecondPass     *SecondPassStatus `protobuf:"bytes,75,opt,name=second_pass,json=secondPass,proto3" json:"second_pass,omitempty"`
 	// How long all stations may be silent before that is a problem. 0 stands for 30.
 	SilenceAfterS float64 `protobuf:"fixed64,180,opt,name=silence_after_s,json=silenceAfterS,proto3" json:"silence_after_s,omitempty"`
 	// Those that it hears through Feed.Attend.

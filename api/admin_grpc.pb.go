@@ -48,15 +48,15 @@ const (
 type AdminClient interface {
 	// GetTicket dates the PutMeters, ConfigureMeters, RemoveMeters or EraseMeters that follows. If that
 	// call is held up until a later one has changed one of its meters, it changes nothing more
-	// and fails with ABORTED: repeat it with a new ticket. From format level 5 on,
-	// a call without one fails with INVALID_ARGUMENT.
+	// and fails with ABORTED: repeat it with a new ticket.
+	// A call without one fails with INVALID_ARGUMENT.
 	GetTicket(ctx context.Context, in *GetTicketRequest, opts ...grpc.CallOption) (*Ticket, error)
 	// PutMeters adds or re-keys up to 50,000 meters. New keys or a new address
 	// start a new session; the one before it is accepted for seven days more.
 	// Putting a known session again never reopens a delivered counter.
 	PutMeters(ctx context.Context, in *PutMetersRequest, opts ...grpc.CallOption) (*PutMetersResponse, error)
 	// ConfigureMeters changes the settings and external ids of up to 50,000 known meters, as PutMeters with their
-	// current sessions would. It ignores addresses, keys and counters, and needs format level 5.
+	// current sessions would. It ignores addresses, keys and counters.
 	ConfigureMeters(ctx context.Context, in *PutMetersRequest, opts ...grpc.CallOption) (*ConfigureMetersResponse, error)
 	// RemoveMeters ends every session of up to 50,000 meters at once.
 	RemoveMeters(ctx context.Context, in *RemoveMetersRequest, opts ...grpc.CallOption) (*RemoveMetersResponse, error)
@@ -291,15 +291,15 @@ func (c *adminClient) DiscardSetAside(ctx context.Context, in *DiscardSetAsideRe
 type AdminServer interface {
 	// GetTicket dates the PutMeters, ConfigureMeters, RemoveMeters or EraseMeters that follows. If that
 	// call is held up until a later one has changed one of its meters, it changes nothing more
-	// and fails with ABORTED: repeat it with a new ticket. From format level 5 on,
-	// a call without one fails with INVALID_ARGUMENT.
+	// and fails with ABORTED: repeat it with a new ticket.
+	// A call without one fails with INVALID_ARGUMENT.
 	GetTicket(context.Context, *GetTicketRequest) (*Ticket, error)
 	// PutMeters adds or re-keys up to 50,000 meters. New keys or a new address
 	// start a new session; the one before it is accepted for seven days more.
 	// Putting a known session again never reopens a delivered counter.
 	PutMeters(context.Context, *PutMetersRequest) (*PutMetersResponse, error)
 	// ConfigureMeters changes the settings and external ids of up to 50,000 known meters, as PutMeters with their
-	// current sessions would. It ignores addresses, keys and counters, and needs format level 5.
+	// current sessions would. It ignores addresses, keys and counters.
 	ConfigureMeters(context.Context, *PutMetersRequest) (*ConfigureMetersResponse, error)
 	// RemoveMeters ends every session of up to 50,000 meters at once.
 	RemoveMeters(context.Context, *RemoveMetersRequest) (*RemoveMetersResponse, error)

@@ -43,7 +43,7 @@ type Tally struct {
 	Witnessed uint64 `protobuf:"varint,8,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	// Clean copies that came too late to tell whether their readings had been rescued. Summed over all shards, rescued is too high by at most so many.
 	UncheckedCopies uint64 `protobuf:"varint,9,opt,name=unchecked_copies,json=uncheckedCopies,proto3" json:"unchecked_copies,omitempty"`
-	// The rest are counted from format level 5 on, and only Accounts has them.
+	// Only Accounts has the rest.
 	// Transmissions of confirmed readings that were heard after the one that was delivered.
 	RetriesHeard uint64 `protobuf:"varint,20,opt,name=retries_heard,json=retriesHeard,proto3" json:"retries_heard,omitempty"`
 	// Confirmed readings that were rebuilt, and of which neither a clean copy nor a repeat was heard.

@@ -40,7 +40,7 @@ func (s *Station) SetBacklog(b Backlog) {
 }
 
 // Turn says that the cluster has room for the backlog that was heard up to a time.
-// If it is not paced, as with nodes of level 4, choose a modest rate yourself.
+// If it is not paced, choose a modest rate yourself.
 func (s *Station) Turn() (upTo time.Time, paced bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

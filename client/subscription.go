@@ -84,7 +84,7 @@ type holding struct {
 	handled   uint64 // all before it has been handled
 	confirmed uint64 // the cluster knows as much
 	history   uint64 // of the last batch. Only a cluster that descends from it takes this holder's word
-	// When a stream breaks below format level 4, or the holder is fenced, any of the offsets from
+	// When the holder is fenced, any of the offsets from
 	// first up to lapsedTo may fall into doubt. They are settled as handled passes them.
 	first, lapsedTo uint64
 	lapses, settled int // how often that has happened, and been seen to

@@ -466,9 +466,9 @@ type BackupHead struct {
 	// As in its file. A scheduled backup has it only sealed, in the topology.
 	Authority []byte        `protobuf:"bytes,2,opt,name=authority,proto3" json:"authority,omitempty"`
 	Topology  *api.Topology `protobuf:"bytes,3,opt,name=topology,proto3" json:"topology,omitempty"`
-	// The shards are followed by Days, and an empty one. Third level only.
+	// The shards are followed by Days, and an empty one.
 	HasDays bool `protobuf:"varint,30,opt,name=has_days,json=hasDays,proto3" json:"has_days,omitempty"`
-	// The nodes' rosters, merged, as a node stores its own. Release 0.4 writes none, and ignores it.
+	// The nodes' rosters, merged, as a node stores its own.
 	Roster        *api.NodeStatus `protobuf:"bytes,31,opt,name=roster,proto3" json:"roster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

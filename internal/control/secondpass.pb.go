@@ -294,7 +294,7 @@ type SearchAgainRequest struct {
 	// These shards are owed a sweep for some NwkAddrs, or for all if none is given. The call fails unless their logs have that.
 	SweepShards []uint32 `protobuf:"varint,2,rep,packed,name=sweep_shards,json=sweepShards,proto3" json:"sweep_shards,omitempty"`
 	SweepAddrs  []uint32 `protobuf:"fixed32,3,rep,packed,name=sweep_addrs,json=sweepAddrs,proto3" json:"sweep_addrs,omitempty"`
-	// If set, the node that is called passes the request on to this one, round a cut link. Release 0.6 is never asked to.
+	// If set, the node that is called passes the request on to this one, round a cut link.
 	ForNode       uint32 `protobuf:"varint,4,opt,name=for_node,json=forNode,proto3" json:"for_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -368,10 +368,10 @@ type SearchAgainReply struct {
 	Dropped uint64 `protobuf:"varint,3,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	// Its time of day, by which it dates the reports that it takes.
 	UnixMs int64 `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	// The nodes among which it chooses gatherers, and the groups that it leads. Release 0.6 gives neither.
+	// The nodes among which it chooses gatherers, and the groups that it leads.
 	InReach []uint32 `protobuf:"varint,5,rep,packed,name=in_reach,json=inReach,proto3" json:"in_reach,omitempty"`
 	Leads   []uint32 `protobuf:"varint,6,rep,packed,name=leads,proto3" json:"leads,omitempty"`
-	// The longest that any candidate, referral or stray of its search has been on its way. Release 0.6 does not say.
+	// The longest that any candidate, referral or stray of its search has been on its way.
 	UnansweredMs  uint32 `protobuf:"varint,7,opt,name=unanswered_ms,json=unansweredMs,proto3" json:"unanswered_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -157,7 +157,7 @@ func (l *lifecycle) appendAppKeyChange(changes []*control.AppKeyChange, r table.
 	return append(changes, &control.AppKeyChange{Ref: record.RefOf(put), Session: m.ID(), OldFingerprint: was[:], NewFingerprint: is[:]})
 }
 
-// AppKeyChanges returns how often a live session has been given another AppSKey, since the third level began.
+// AppKeyChanges returns how often a live session has been given another AppSKey.
 func (s *State) AppKeyChanges() uint64 { return s.totals.AppKeyChanges }
 
 // AppKeys are the present AppSKeys of some live sessions, by their ids.

@@ -167,7 +167,7 @@ func (k erasedKeys) mark() {
 	}
 }
 
-// isRepeat reports whether the erasure is from another history, and so has no time on the shard's clock. The fifth level's logs took no heed of that.
+// isRepeat reports whether the erasure is from another history, and so has no time on the shard's clock.
 func (k erasedKeys) isRepeat() bool {
 	return k.restoring || k.erase.GetAtUnixMs() != 0
 }

@@ -169,7 +169,7 @@ func (p Pair) name(part int) name {
 	return nameOf(uint32(p.Addr), countersKind, uint64(part)<<48|p.Print)
 }
 
-// PartBytes is the size of each part of a pair's counters but the last, which is shorter and may be empty. Below the sixth level there is only that.
+// PartBytes is the size of each part of a pair's counters but the last, which is shorter and may be empty.
 const PartBytes = archive.MostValueBytes
 
 // Counters returns what SetCounters was last given.

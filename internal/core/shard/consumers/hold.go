@@ -16,7 +16,7 @@ func (h Hold) From() (position uint64, holds bool) { return uint64(h%renewal) - 
 
 func (h Hold) startingAt(position uint64) Hold { return h - h%renewal + Hold(position+1) }
 
-// BeginHold is for the position of a fork, from the fourth level on. What is held already stays so.
+// BeginHold is for the position of a fork. What is held already stays so.
 func (s *Registry) BeginHold(fork uint64) {
 	if from, holds := s.hold.From(); holds {
 		s.hold, fork = s.hold+renewal, min(from, fork)

@@ -9,7 +9,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/codec"
 )
 
-// These rules begin at the fifth level. A confirmation with no ticket may have been sent at any time, and so under any
+// A confirmation with no ticket may have been sent at any time, and so under any
 // registration of its name. It is safe only for a name that has had one, so the shard remembers those that were removed.
 
 // Removed lists those names.

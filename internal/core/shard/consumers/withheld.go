@@ -7,7 +7,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/codec"
 )
 
-// These rules begin at the fifth level. A subscription is not sent the readings that a lost cluster may have given it.
+// A subscription is not sent the readings that a lost cluster may have given it.
 // They lie among live ones, so it has them listed in sparse spans, each of which names only such readings. Invariants:
 //
 //  1. Every such reading from the needed position on lies in a stretch.

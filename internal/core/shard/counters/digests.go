@@ -93,7 +93,7 @@ func (d *digests) compare(r table.Row, w window, fcnt uint32, digest uint64) (sa
 
 // UsedByOther reports whether a counter is known to have been delivered with another standard frame than phy.
 func (v *View) UsedByOther(r table.Row, fcnt uint32, phy []byte) bool {
-	if int(r) >= v.digests.Rows() { // the first level keeps none
+	if int(r) >= v.digests.Rows() {
 		return false
 	}
 	same, known := v.digests.compare(r, v.at(r), fcnt, digestOf(phy))

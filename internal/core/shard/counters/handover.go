@@ -26,7 +26,7 @@ func settleHandover(s *Sets, r table.Row) {
 	}
 }
 
-// NoteHandover follows Begin, from the sixth level on, for an address and network key that are new to the cluster.
+// NoteHandover follows Begin for an address and network key that are new to the cluster.
 func NoteHandover(s *Sets, r table.Row) {
 	if s.at(r).Next() > record.WindowBits {
 		copy(s.edit(r).micEnds(), onlyHandedOver[:])

@@ -11,7 +11,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
-// Tables returns the gaps, the digests, and from the fourth level on the rings. The second is replaced as the shard grows.
+// Tables returns the gaps, the digests, and the rings. The second is replaced as the shard grows.
 func (s *Sets) Tables() table.Tables {
 	return table.Tables{s.gaps.Table, s.digests.Table, s.holes.Table}
 }

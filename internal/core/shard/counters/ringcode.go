@@ -2,7 +2,7 @@ package counters
 
 import "math/bits"
 
-// ringCode is a ring's short form, in memory and from the fifth level on in images. It is a string of bits, lowest first:
+// ringCode is a ring's short form, in memory and in images. It is a string of bits, lowest first:
 //
 //	| edges (1) | count (10) | each place's low bits | each place's high bits | first time (8) | step (8) | ten strays |
 //

@@ -9,7 +9,7 @@ import (
 )
 
 // Came says when the oldest of a frame's reports was taken in, so that the shard can hold the erasures since against it.
-// It stays true however late it is applied. From the fifth level on, one that is not zero follows its operation's or step's code,
+// It stays true however late it is applied. One that is not zero follows its operation's or step's code,
 // which then has the bit hasCame: | epoch | earliest |, both varints.
 type Came struct {
 	Epoch record.Epoch

@@ -86,7 +86,7 @@ func (h *headers) newReader(c *codec.Cursor) headerReader {
 
 // warmNext reads the stations of the next few headers, so that their cache misses overlap.
 func (h *headerReader) warmNext(count int) {
-	if len(h.names) == 0 { // as at the first level, which has no headers at all
+	if len(h.names) == 0 {
 		return
 	}
 	var sum uint64

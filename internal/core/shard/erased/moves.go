@@ -103,7 +103,7 @@ func (l *List) oldestOrigin(floor uint64) mark {
 	return oldest
 }
 
-// AppendTimes appends what the fourth level has beyond AppendHead, in words (8): the clock
+// AppendTimes appends what AppendHead lacks, in words (8): the clock
 // of each move's mark, and a counted list of the handovers, each | kept | clock |.
 func (l *List) AppendTimes(head []byte) []byte {
 	for _, m := range l.moves {

@@ -69,7 +69,7 @@ func (s *Store) ReadHead(c *codec.Cursor) {
 	}
 }
 
-// Rebuilt is a part of an image from the fourth level on. ReadHead gives it its base.
+// Rebuilt is a part of an image. ReadHead gives it its base.
 func (s *Store) Rebuilt() *Offsets { return &s.rebuilt }
 
 // AppendHead appends a counted list of words (8), with the bits from the base on.

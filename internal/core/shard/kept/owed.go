@@ -24,7 +24,7 @@ const (
 // stamp is 0 if there is none.
 func (d Due) stamp() Due { return d &^ (handedOn - 1) }
 
-// OwedFrom stamps an address whose sessions have just changed. It is for the fourth level.
+// OwedFrom stamps an address whose sessions have just changed.
 func (d Due) OwedFrom(clock time.Duration) Due { return d | Due(clock/time.Hour+1)*stampHour }
 
 // OweDueTries stamps the addresses that are due for some change, and have no stamp.

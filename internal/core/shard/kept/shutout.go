@@ -11,7 +11,7 @@ import (
 // MostShutOut bounds the addresses at which a station was, since a forger is never readmitted.
 const MostShutOut = 1 << 18
 
-// ShutOut has the addresses at which a put's look has found a plain frame's station shut out, from the sixth level on. Each says whether
+// ShutOut has the addresses at which a put's look has found a plain frame's station shut out. Each says whether
 // some station has been readmitted since. A leader has its own list of them, and this one lets the next go on from there.
 type ShutOut map[frame.DevAddr]bool
 

@@ -191,7 +191,6 @@ func (k *keeper) lastChance(now time.Duration, h *held.Copy) {
 }
 
 // hadRoomForAny reports whether the last leader kept frames of every range, to judge by the room that is left.
-// Below the fourth level it may have been of a release that did not.
 func (t *term) hadRoomForAny() bool {
 	return t.shard.Kept.Bytes() < t.KeptRoom/othersPart/4
 }

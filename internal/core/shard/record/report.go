@@ -32,7 +32,6 @@ const (
 	// HeaderBytes is the size of a Report before its frame.
 	HeaderBytes = 41
 	hasRadio    = 0x04
-	// timeUncertain needs levels.UncertainTimes: earlier programs would take it for a part of the crc.
 	timeUncertain = 0x08
 	// So does late.
 	late = 0x80
@@ -161,7 +160,7 @@ func (d Dating) Append(reports []byte) []byte {
 	return codec.AppendWords(reports, uint64(d.UnixMs), uint64(d.At))
 }
 
-// CutDating undoes Append. A node of level 4 appends none.
+// CutDating undoes Append.
 func CutDating(body []byte) (reports []byte, _ Dating, found bool) {
 	rest := body
 	for size := reportSize(rest); size <= len(rest); size = reportSize(rest) {

@@ -21,7 +21,7 @@ import (
 //	74 usual header (2)   86 when last heard (1)
 //	80 kind, version (2)
 //
-// They also share the flags, at 73. The first level stores only the first 80 bytes.
+// They also share the flags, at 73.
 type Session []byte
 
 // The places of a Session's fields, and its size.
@@ -89,7 +89,7 @@ func (s Session) Kind() uint16 { return s.kindBits(kindMask) }
 // SetKind changes that.
 func (s Session) SetKind(kind uint16) { s.setKindBits(kindMask, kind) }
 
-// From the fifth level on, the kind's number shares its bytes:
+// The kind's number shares its bytes:
 //
 //	| kind (14 bits) | rekeyed | version 2 |
 const kindMask, rekeyedBit, version2Bit = 1<<14 - 1, 1 << 14, 1 << 15
@@ -124,7 +124,7 @@ func (s Session) AppSKey() frame.Key { return frame.Key(s[AppSKeyAt:]) }
 // Profile returns the one that it is registered with.
 func (s Session) Profile() frame.Profile { return frame.Profile(s[ProfileAt] & profileMask) }
 
-// The profile shares its byte with a bit from the third level on, and with four more from the fourth:
+// The profile shares its byte with five bits:
 //
 //	current     | profile (3 bits) | unproved formats (4 bits) | suspended |
 //	superseded  | profile (3 bits) | contested | 0 | readings while replaced (2 bits) | suspended |
@@ -190,7 +190,7 @@ func (s Session) Window() (lo, hi uint64) { return le.Uint64(s[WindowAt:]), le.U
 // those left it, or were used before the meter was registered.
 func (s Session) Tracked() int { return min(int(s[TrackedAt]), WindowBits) }
 
-// TrackedFromZero is stored for that, from the fifth level on, if all bits count and every counter below the accounted ones is open.
+// TrackedFromZero is stored for that if all bits count and every counter below the accounted ones is open.
 const TrackedFromZero = WindowBits + 1
 
 // LowestDelivered looks only in the window. It returns Next if it finds none.

@@ -14,7 +14,7 @@ type Feed interface{ Append(record []byte) }
 //
 //	| reason (1) | EUI (8) | session (8) | counter (4) | frame | standard frame |
 //
-// Each frame follows its length (1). From the fifth level on, the reason's top bit stands for Presumed,
+// Each frame follows its length (1). The reason's top bit stands for Presumed,
 // and in a stored verdict the next bit for FollowsErasures.
 type Finding struct {
 	Reason       api.Reason // why it has no reading; 0 if it has one

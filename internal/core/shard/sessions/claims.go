@@ -9,7 +9,7 @@ import (
 )
 
 // Frames under an ended session's address and key may still be its meter's, until another meter has those to itself.
-// So from the fourth level on, the session's row has | the end of that claim, plus 1 (8) | after its remembered fingerprint.
+// So the session's row has | the end of that claim, plus 1 (8) | after its remembered fingerprint.
 const claimAt, claimEnd = rememberedAt + 1, rememberedAt + 9
 
 // StillClaimed is the end of a claim whose keys no other meter has taken over.
@@ -21,7 +21,7 @@ func ClaimOf(m record.Session) (until time.Duration, has bool) {
 	return stored - 1, stored != 0
 }
 
-// From the sixth level on, it also has the time of day at which the claim ended, in Unix ms: the low four bytes
+// It also has the time of day at which the claim ended, in Unix ms: the low four bytes
 // after the claim, and the high two after the time at which the row may be freed.
 const handoverLowAt, handoverEnd, handoverHighAt = claimEnd, claimEnd + 4, freeAt + 8
 

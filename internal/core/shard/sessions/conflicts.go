@@ -14,7 +14,7 @@ import (
 // A frame cannot say which meter sent it, if two have one address and network key. So a put
 // refuses such a session beside a live one, and joins its counters with those of ended ones.
 // The first level did neither, so its data may hold live sessions in a key conflict. They deliver nothing.
-// From the fourth level on, a twin that a network server uses is stored so too, since the earlier one may not be the true sender.
+// A twin that a network server uses is stored so too, since the earlier one may not be the true sender.
 
 // SharingKeys returns the sessions of other meters that have an address and network key, each in order.
 func (v *View) SharingKeys(eui uint64, addr frame.DevAddr, nwkSKey []byte) (live, ended []table.Row) {

@@ -34,7 +34,7 @@ type kind struct {
 	deviceType string
 	readingLen uint8 // 0 stands for the cluster's
 	others     [MaxOtherFormats]otherFormat
-	intervalS  uint32 // 0 for none, as always before the third level
+	intervalS  uint32 // 0 for none
 }
 
 // otherFormat is a further uplink that a meter sends in its profile. The zero one is none.

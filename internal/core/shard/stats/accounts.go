@@ -32,7 +32,7 @@ type Sessions struct {
 	OpenFrom func(r table.Row, fcnt uint32) uint64
 }
 
-// Accounts count a shard's readings, from the second level on.
+// Accounts count a shard's readings.
 //
 // A rebuilt reading is rescued once rescueAfter has passed with no clean copy. A counter is lost
 // while it is unused, and lies between its session's lowest delivered one and its next.
@@ -256,7 +256,7 @@ func (as *Accounts) takeRescueBack(o origin, airtime uint64) {
 }
 
 // findRescue returns the accounts that a counted rescue may leave, and the air time that goes with it.
-// From the fourth level on, one that had no note may have been taken from its own.
+// One that had no note may have been taken from its own.
 func findRescue(as *Accounts, o origin, airtime uint64) ([2]account, uint64) {
 	if as.rescued.counted-as.rescued.back == 1 {
 		airtime = as.retryAirtime

@@ -47,7 +47,7 @@ func (as *Accounts) ReadHead(c *codec.Cursor) {
 	c.Counted(func() { as.typeNames = append(as.typeNames, string(c.Small())) })
 }
 
-// AppendTimes appends what the fourth level adds to a head, which is Accounts.rebuiltMs and the merged day of each table of belated readings (8 each).
+// AppendTimes appends Accounts.rebuiltMs and the merged day of each table of belated readings (8 each).
 func (as *Accounts) AppendTimes(head []byte) []byte {
 	b := &as.Schedule.belated
 	return codec.AppendWords(codec.AppendWords(head, as.rebuiltMs[:]...), uint64(b.types.merged), uint64(b.stations.merged))

@@ -9,7 +9,7 @@ import (
 )
 
 // ledger is what the accounts must know of a session to take back its figures, however many other sessions
-// have had any since. From the fourth level on, the table has one for each session's row, up to the last that needs one.
+// have had any since. The table has one for each session's row, up to the last that needs one.
 //
 //	| first (4) | early (2) | top (4) | rescued (16) | horizon (4) | met (4) |
 //

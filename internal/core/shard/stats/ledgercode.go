@@ -7,7 +7,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
-// ledgerCode is a ledger's short form, in memory and from the fifth level on in images. Its first byte has a bit for each field that follows:
+// ledgerCode is a ledger's short form, in memory and in images. Its first byte has a bit for each field that follows:
 //
 //	| bits (1) | horizon | met | first | early | top | the rescued bits, or else the place of each plus one (1) |
 //

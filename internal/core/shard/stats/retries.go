@@ -45,7 +45,7 @@ func (w watch) origin() origin       { return note(w).origin() }
 func (w watch) clock() time.Duration { return note(w).clock() }
 func (w watch) airtime() uint64      { return uint64(le.Uint32(w[56:])) }
 
-// Retries counts what confirmed meters send again, and what they are spared, from the fifth level on.
+// Retries counts what confirmed meters send again, and what they are spared.
 // Only the newest watches can change a figure, so a sealed shard keeps all its figures, and its children begin with none.
 type Retries struct {
 	accounts        *Accounts

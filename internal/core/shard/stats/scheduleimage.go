@@ -8,7 +8,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
-// Beats returns the table that images hold from the third level on.
+// Beats returns the table that images hold.
 func (s *Schedule) Beats() *table.Table { return s.beats }
 
 // AppendHead appends the count of unheard readings (8), and a counted list of the beats' stations (8 each).

@@ -19,7 +19,7 @@ type Totals struct {
 	clean, recovered, verdicts              uint64
 	airtime, airtimeRecovered, airtimePlain uint64 // µs
 	unrecoverable                           [Reasons]uint64
-	// AppKeyChanges counts the puts that gave a live session another AppSKey, from the third level on.
+	// AppKeyChanges counts the puts that gave a live session another AppSKey.
 	AppKeyChanges uint64
 }
 

@@ -8,7 +8,7 @@ import (
 	"fernmoor.example/reweave/internal/store/column"
 )
 
-// At the second level a part's changes are compressed. After their count (4) come batches
+// A part's changes are compressed. After their count (4) come batches
 // of up to changesInBatch, each a column.Set after its size (4). An entire change
 // of the row after the last adds that row, and a whole table may be stored so.
 const changesInBatch = 1 << 13

@@ -8,7 +8,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/codec"
 )
 
-// From the fifth level on, a Sparse table is stored in its short forms, both whole and as a part of a table file:
+// A Sparse table is stored in its short forms, both whole and as a part of a table file:
 //
 //	| rows in all (4) | batches, each after its size (4) | 0 (4) |
 //
