@@ -16,7 +16,7 @@ go test -c -coverpkg ./...,../verify,../history -o "$work/replay.test"
 
 rm main_test.go # record_test.go has its own TestMain
 cp "$root/experiments/shardlogs/applied.go.txt" applied.go
-sed 's/entry\[0\] > 5/false/' "$root/experiments/shardlogs/record_test.go.txt" >record_test.go
+sed 's/entry\[0\] > 7/false/' "$root/experiments/shardlogs/record_test.go.txt" >record_test.go
 sed -i 's/^func (r \*rig) start() \*rig {$/&\n\tif r.limits == (Limits{}) {\n\t\tnoteRig(r)\n\t}/' rig_test.go
 sed -i 's/^type State struct {$/&\n\tlogNumber int64/' state.go
 sed -i 's/^func (s \*State) apply(data \[\]byte) error {$/&\n\ts.note(data)/' apply.go

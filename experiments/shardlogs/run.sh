@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Checks that this tree and an earlier commit make the same of a shard's logs, byte for byte: feeds,
-# archives, images, checkpoints and table files. Each tree's whole test suite writes logs, at the first
-# five levels. The earlier commit replays them all, and this tree must agree with it.
+# archives, images, checkpoints and table files. Each tree's whole test suite writes logs, at level 6.
+# The earlier commit replays them all, and this tree must agree with it.
 #
 #     experiments/shardlogs/run.sh [COMMIT] [MEDLEYS]
 set -euo pipefail
@@ -18,10 +18,10 @@ for tree in earlier this; do
   rm main_test.go # record_test.go has its own TestMain
   cp "$root/experiments/shardlogs/record_test.go.txt" record_test.go
   sed -i 's/^func (r \*rig) start() \*rig {$/&\n\tnoteRig(r)/' rig_test.go
-  # No shard passes the fifth level, and no limit is shrunk. Tests that need either then fail, which does no harm unless one panics.
-  sed -i 's/levels\.Newest/levels.Fifth/; /SetLimits(/d' rig_test.go replicas_test.go
+  # No shard passes level 6, and no limit is shrunk. Tests that need either then fail, which does no harm unless one panics.
+  sed -i 's/levels\.Newest/levels.Sixth/; /SetLimits(/d' rig_test.go replicas_test.go
   go test -c -o "$work/$tree.test"
-  LOGS=$work/logs-$tree "$work/$tree.test" -test.skip 'LogsOfEarlier|Fuzz|SecondPassStillExpects' -medleys "$medleys" >"$work/$tree.out" 2>&1 || true
+  LOGS=$work/logs-$tree "$work/$tree.test" -test.skip 'LogsOfEarlier|RaisedToThe|Fuzz|SecondPassStillExpects' -medleys "$medleys" >"$work/$tree.out" 2>&1 || true
 done
 
 for tree in earlier this; do

@@ -7,8 +7,8 @@ import (
 )
 
 // Lean, spread and full frames share one code, so only the tag tells which of them
-// a frame is. Firmware reaches meters over weeks, and may be taken back, so at the
-// third level a meter may send any profile at any time. Its row remembers the one that
+// a frame is. Firmware reaches meters over weeks, and may be taken back, so
+// a meter may send any profile at any time. Its row remembers the one that
 // it was last heard in, which is tried first. So a change costs a trial or two, once.
 // The same goes for the frame's version.
 

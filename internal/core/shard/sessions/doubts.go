@@ -82,8 +82,8 @@ func DoubtsKey(all *View, r table.Row) bool {
 	return all.At(r).Suspended() || undecided
 }
 
-// A removal ends a suspension and settles nothing, and a key may also change while its meter is removed. So from
-// the fourth level on, a removed session's row has | fingerprint (3) | 1 (1) | in place of its AppSKey, for its meter's return.
+// A removal ends a suspension and settles nothing, and a key may also change while its meter is removed. So
+// a removed session's row has | fingerprint (3) | 1 (1) | in place of its AppSKey, for its meter's return.
 const rememberedAt = record.AppSKeyAt + len(frame.Fingerprint{})
 
 // Remember gives an ended session's row the fingerprint of the AppSKey that it had, or none.
