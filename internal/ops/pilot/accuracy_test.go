@@ -161,7 +161,7 @@ func check(t *testing.T, r *pilot.Report, truths []score.Result, within float64)
 		}
 		compare("airtime", saving.Airtime.Value, truth.AirtimePerReading)
 	}
-	t.Log(t.Name(), "pilot / truth"+line)
+	t.Log(t.Name(), "pilot / truth"+line, "| collisions", r.CollisionShare)
 }
 
 // replayThrice makes a report's savings the mean of three draws of damage. The pilot lends damage
@@ -289,7 +289,7 @@ func TestAccuracy(t *testing.T) {
 			report, truths := tr.replay(t, must(pilot.Take(t.Context(), admin, o)))
 			t.Logf("%+v in %v, missing %+v", report.Basis, time.Since(began).Round(time.Second), report.Fleet.MissingShare)
 			within := 0.03
-			if report.Basis.FollowsSignal { // its range must hold the truth all the same
+			if report.Basis.FollowsSignal || report.CollisionShare.Low > 0 { // its range must hold the truth all the same
 				within = 0.08
 			}
 			check(t, report, truths, within)
@@ -323,5 +323,16 @@ func TestThePilotIsNotTooHopefulWhereAStormDestroysFramesWhole(t *testing.T) {
 		case shown.Value == nil && !strings.Contains(text.String(), fmt.Sprintf(" %.1f-%.1f%% ", 100*shown.Low, 100*shown.High)):
 			t.Errorf("want only a range for %s in\n%s", profile, &text)
 		}
+	}
+}
+
+func TestThePilotFindsTheShareOfCollisions(t *testing.T) {
+	t.Parallel()
+	const truth = 0.45
+	tr := trial{model: "day", weather: "normal", payloads: []string{"water"}, options: []string{"weak"}, readings: 6000}
+	admin, o := tr.play(t)
+	report := must(must(pilot.Take(t.Context(), admin, o)).WithSeed(0).Report(t.Context()))
+	if got := report.CollisionShare; math.Abs(got.Value-truth) > 0.1 || truth < got.Low || truth > got.High || got.High-got.Low > 0.3 {
+		t.Errorf("the pilot says %+v, and it is %.2f", got, truth)
 	}
 }

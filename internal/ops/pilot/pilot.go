@@ -118,6 +118,7 @@ const (
 	streamReplay
 	streamDamage
 	streamLog
+	streamCollisions
 )
 
 func (s stream) rand(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, uint64(s))) }

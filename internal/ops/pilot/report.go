@@ -39,6 +39,8 @@ type Report struct {
 	To      time.Time `json:"to"`
 	Basis   Basis     `json:"basis"`
 	Fleet   Figures   `json:"fleet"`
+	// CollisionShare is of the damaged copies: those that met a frame of their own spreading factor.
+	CollisionShare Estimate `json:"collision_share"`
 	// Types and Stations have those that lose the most first. A reading counts at each station that heard it.
 	Types    []TypeFigures    `json:"types"`
 	Stations []StationFigures `json:"stations"`
@@ -152,18 +154,18 @@ func (s *Sample) Report(ctx context.Context) (*Report, error) {
 		entry(types, m.deviceType).gaps.add(m)
 	}
 
-	rec, donors, hidden := s.reception, float64(s.library.copies), s.hiddenShare(parts)
+	rec, donors, hidden, collisions := s.reception, float64(s.library.copies), s.hiddenShare(parts), s.collisionShare()
 	r := &Report{
 		Version: 1, From: parts[0].copies[0].time().UTC(), To: parts[len(parts)-1].copies[0].time().UTC(),
 		Basis: Basis{Reports: rec.reports, Windows: rec.windows, Whole: rec.whole, DamagedCopies: s.library.copies, Meters: len(s.meters.list), FleetRate: s.fleetRate,
 			FollowsSignal: s.library.signal.perDB > 0, TooWeakShare: fleet.unknown / max(fleet.triedLost, 1), HiddenShare: hidden},
-		Fleet: fleet.figures(donors, hidden), Biases: s.biases(parts),
+		Fleet: fleet.figures(donors, hidden, collisions.Value), CollisionShare: collisions, Biases: s.biases(parts),
 	}
 	for _, name := range byLoss(types) {
-		r.Types = append(r.Types, TypeFigures{name, types[name].figures(donors, hidden)})
+		r.Types = append(r.Types, TypeFigures{name, types[name].figures(donors, hidden, collisions.Value)})
 	}
 	for _, eui := range byLoss(stations) {
-		r.Stations = append(r.Stations, StationFigures{frame.EUI64(eui), stations[eui].figures(donors, hidden)})
+		r.Stations = append(r.Stations, StationFigures{frame.EUI64(eui), stations[eui].figures(donors, hidden, collisions.Value)})
 	}
 	return r, nil
 }

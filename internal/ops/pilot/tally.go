@@ -92,11 +92,15 @@ const mostOver, mostUnder = 0.015, 0.03
 // Plain frames are lost to damage at their very end, which is partly extrapolated.
 const mostOverIfPlain = 0.04
 
+// The worst collisions leave too little of a copy to match it with its reading, so they lend no damage.
+// If all damage were from collisions, that would add this share to a profile's estimate.
+const mostOverByCollisions = 0.12
+
 // Likewise, it has counted up to this share too few of the lost readings.
 const mostUncounted = 0.06
 
-// figures takes the number of damaged copies that the lost readings borrowed from, and Basis.HiddenShare.
-func (t *tally) figures(donors, hidden float64) Figures {
+// figures takes the number of damaged copies that the lost readings borrowed from, Basis.HiddenShare and Report.CollisionShare.
+func (t *tally) figures(donors, hidden, collisions float64) Figures {
 	heard := t.delivered + t.lost
 	f := Figures{
 		Delivered: int(t.delivered), Lost: int(math.Round(t.lost)), Repaired: int(math.Round(t.repaired)), MissingShare: t.gaps.share(),
@@ -113,7 +117,7 @@ func (t *tally) figures(donors, hidden float64) Figures {
 			return proportion(recovered, t.triedLost, t.trials*donors/(t.trials+donors))
 		}
 		recovered, certain := share(p.recovered), p.recovered-p.recoveredUnknown
-		over := mostOver
+		over := mostOver + mostOverByCollisions*collisions
 		if options[i].profile.IsStandard() {
 			over = mostOverIfPlain
 		}

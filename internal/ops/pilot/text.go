@@ -23,6 +23,7 @@ func (r *Report) WriteText(out io.Writer) error {
 	if f.MissingShare != nil {
 		fmt.Fprintf(w, "Missing without repair, heard or not:\t%s of readings sent\n", f.MissingShare.percent())
 	}
+	fmt.Fprintf(w, "Damaged by collisions:\t%s of damaged copies\n", r.CollisionShare.percent())
 	fmt.Fprint(w, "\nPROFILE\tRECOVERS, OF THE LOST\tREADINGS SAVED\tAIRTIME FOR A DELIVERED READING\n")
 	for _, s := range slices.Concat(f.Unmodified, f.Savings) {
 		saved := fmt.Sprintf("%.0f-%.0f", s.Recovered.Low*float64(f.Lost), s.Recovered.High*float64(f.Lost))

@@ -2,6 +2,7 @@ package damage
 
 import (
 	"bytes"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -75,6 +76,23 @@ func TestCollisionsKeepTheirShape(t *testing.T) {
 		}
 		if atEnd < draws*6/10 || alike < draws*6/10 {
 			t.Errorf("%d bytes: of %d, %d reach the end and %d begin alike", size, draws, atEnd, alike)
+		}
+	}
+}
+
+// The estimate is fitted on one half of the masks, and checked on the other, whose channels are known.
+func TestCollisionShareFindsTheKnownShare(t *testing.T) {
+	for name, want := range map[string]float64{
+		"day": 0.45, "storm": 0.09, "radio-collision": 1, "radio-other-sf": 0, "radio-fsk": 0, "radio-slow-fading": 0, "radio-drift": 0, "radio-town": 0.34,
+	} {
+		r, seen := rand.New(rand.NewPCG(1, 1)), []Seen{}
+		for i := range 4000 {
+			sf := 7 + i%SpreadingFactors
+			seen = append(seen, Seen{MixByName(name).Masks(r, sf, 53, 1)[0], sf})
+		}
+		got, standardError := CollisionShare(r, seen)
+		if t.Logf("%s: %.3f ± %.3f, want %.2f", name, got, standardError, want); math.Abs(got-want) > 0.06 {
+			t.Fail()
 		}
 	}
 }
