@@ -152,7 +152,7 @@ The manual gave these until release 0.6. The frames are `lean`, and the setup is
 
 ### A storm, with a node killed
 
-`benchmarks/run.sh main` plays 30,000 packets a second from 27M water meters through 1,800 stations for 30 s. The meters send [real hourly totals](../../docs/recovery.md#with-history), and each has had two readings before.
+`benchmarks/run.sh main` plays 30,000 packets a second from 27M water meters through 1,800 stations for 30 s. The meters send [real hourly totals](../../docs/recovery.md), and each has had two readings before.
 A storm damages copies everywhere, and one node is killed after 10 s. `PROFILE` and `PAYLOADS` choose the frames and the readings.
 
 These are three runs of release 0.5 with `lean` frames. Nothing was wrong, duplicated, lost or late. One run had 4,324 refusals among 2.7M reports, all of which were taken later.

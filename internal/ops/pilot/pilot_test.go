@@ -122,7 +122,7 @@ func TestOnlyAConfirmedReadingSavesItsRetry(t *testing.T) {
 		s := &Sample{reception: &reception{readings: []*reading{r}}}
 		p := &part{reading: r, kind: new(kind), sent: r.transmissions(), weight: 1, replayed: true}
 		atOnce, byTheRetry := map[uint32]time.Duration{0: 0}, map[uint32]time.Duration{0: 6 * time.Second}
-		savings := s.tallyOf(p, []map[uint32]time.Duration{atOnce, byTheRetry, atOnce, atOnce, atOnce, atOnce}).figures(1, 0).Savings
+		savings := s.tallyOf(p, []map[uint32]time.Duration{atOnce, byTheRetry, atOnce, atOnce, atOnce, atOnce}).figures(1, 0, 0).Savings
 		if savings[0].Airtime.Value != want || savings[1].Airtime.Value != 1 {
 			t.Errorf("header %#x: %+v", header, savings)
 		}
@@ -253,7 +253,7 @@ func BenchmarkLargestFleet(b *testing.B) {
 }
 
 func TestTextKeepsATypesNameOnItsLine(t *testing.T) {
-	figures := newTally().figures(1, 0)
+	figures := newTally().figures(1, 0, 0)
 	r := Report{Fleet: figures, Types: []TypeFigures{{"a\tb\n\x1b[2J", figures}}}
 	var text strings.Builder
 	if err := r.WriteText(&text); err != nil || !strings.Contains(text.String(), `a\tb\n\x1b[2J`) {
