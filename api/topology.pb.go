@@ -155,8 +155,10 @@ type Topology struct {
 	Revoked []*Revocation `protobuf:"bytes,6,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	// The level of formats that the cluster has taken up. An operator raises it, and it never falls.
 	Level uint32 `protobuf:"varint,7,opt,name=level,proto3" json:"level,omitempty"`
-	// The other lengths that meters have been given, in order. None is ever removed.
+	// The other lengths that meters have been given, in order.
 	OtherReadingBytes []uint32 `protobuf:"varint,8,rep,packed,name=other_reading_bytes,json=otherReadingBytes,proto3" json:"other_reading_bytes,omitempty"`
+	// Those that have made room for others, since no live session had them. Stations still get them, since they take only a list that has grown.
+	RetiredReadingBytes []uint32 `protobuf:"varint,60,rep,packed,name=retired_reading_bytes,json=retiredReadingBytes,proto3" json:"retired_reading_bytes,omitempty"`
 	// The metadata group's number, which is how many shards the cluster began with.
 	// It is 0 until the first split, and the length of shards then stands for it.
 	MetadataGroup uint32 `protobuf:"varint,9,opt,name=metadata_group,json=metadataGroup,proto3" json:"metadata_group,omitempty"`
@@ -257,6 +259,13 @@ func (x *Topology) GetLevel() uint32 {
 func (x *Topology) GetOtherReadingBytes() []uint32 {
 	if x != nil {
 		return x.OtherReadingBytes
+	}
+	return nil
+}
+
+func (x *Topology) GetRetiredReadingBytes() []uint32 {
+	if x != nil {
+		return x.RetiredReadingBytes
 	}
 	return nil
 }
@@ -1194,7 +1203,7 @@ var File_topology_proto protoreflect.FileDescriptor
 const file_topology_proto_rawDesc = "" +
 	"\n" +
 	"\x0etopology.proto\x12\n" +
-	"reweave.v1\"\xcc\x04\n" +
+	"reweave.v1\"\x80\x05\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
 	"\rreading_bytes\x18\x02 \x01(\rR\freadingBytes\x12&\n" +
@@ -1203,7 +1212,8 @@ const file_topology_proto_rawDesc = "" +
 	"\bmetadata\x18\x05 \x01(\v2\x15.reweave.v1.PlacementR\bmetadata\x120\n" +
 	"\arevoked\x18\x06 \x03(\v2\x16.reweave.v1.RevocationR\arevoked\x12\x14\n" +
 	"\x05level\x18\a \x01(\rR\x05level\x12.\n" +
-	"\x13other_reading_bytes\x18\b \x03(\rR\x11otherReadingBytes\x12%\n" +
+	"\x13other_reading_bytes\x18\b \x03(\rR\x11otherReadingBytes\x122\n" +
+	"\x15retired_reading_bytes\x18< \x03(\rR\x13retiredReadingBytes\x12%\n" +
 	"\x0emetadata_group\x18\t \x01(\rR\rmetadataGroup\x12\x1d\n" +
 	"\n" +
 	"newest_era\x18\n" +

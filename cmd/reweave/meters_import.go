@@ -19,6 +19,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/ops/explain"
 	"fernmoor.example/reweave/internal/ops/meterlist"
@@ -82,7 +83,7 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) (err er
 
 	top, err := admin.Topology(ctx)
 	if err == nil {
-		_, err = topology.AddLengths(top, list.Lengths)
+		err = checkLengths(top, list.Lengths)
 	}
 	if err != nil {
 		return fmt.Errorf("nothing was imported: %w", err)
@@ -114,7 +115,7 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) (err er
 	}
 	err = cmp.Or(err, list.Err())
 	if err != nil {
-		return fmt.Errorf("the import stopped part way, and is safe to run again: %w", err)
+		return fmt.Errorf("the import stopped part way, and %s: %w", outlookAfter(err), err)
 	}
 	if err := imported(list.Good + list.Pending); err != nil {
 		return err
@@ -256,4 +257,20 @@ func progressBar(doing string, total int64) *progressbar.ProgressBar {
 		progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))),
 		progressbar.OptionThrottle(100*time.Millisecond),
 		progressbar.OptionClearOnFinish())
+}
+
+// checkLengths refuses a list that no retiring of lengths could make room for.
+func checkLengths(top *api.Topology, lengths []uint32) error {
+	_, err := topology.AddLengths(top, &control.Lengths{ReadingBytes: lengths, InUse: []uint32{top.ReadingBytes}})
+	return err
+}
+
+// outlookAfter says whether a command on meters can succeed as it is.
+func outlookAfter(err error) string {
+	switch status.Code(err) {
+	case codes.FailedPrecondition, codes.InvalidArgument:
+		return "will be refused again until the cause is mended"
+	default:
+		return "is safe to run again"
+	}
 }

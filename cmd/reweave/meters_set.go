@@ -122,7 +122,7 @@ func (c *metersSetCmd) checkRuled(noRule, all int) error {
 func (c *metersSetCmd) set(ctx context.Context, admin *client.Client, meters iter.Seq[*api.Meter]) error {
 	done, err := admin.ConfigureMeters(ctx, meters)
 	if err != nil {
-		return fmt.Errorf("%s had been set, and it is safe to run this again: %w", english.Plural(int(done.Configured), "meter", ""), err)
+		return fmt.Errorf("%s had been set, and the command %s: %w", english.Plural(int(done.Configured), "meter", ""), outlookAfter(err), err)
 	}
 	outcome := configured{done.Configured, euisOf(done.UnknownDevEuis)}
 	if err := c.print(outcome); err != nil || len(outcome.Unknown) == 0 {

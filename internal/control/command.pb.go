@@ -77,6 +77,57 @@ func (Standing) EnumDescriptor() ([]byte, []int) {
 	return file_command_proto_rawDescGZIP(), []int{0}
 }
 
+type Lengths_Need int32
+
+const (
+	Lengths_NEED_USUAL Lengths_Need = 0
+	// They are to replace others, which are free only afterwards. So the limit is a little higher.
+	Lengths_NEED_CORRECTION Lengths_Need = 1
+	// Sessions have them already, so there is no limit.
+	Lengths_NEED_STORED Lengths_Need = 2
+)
+
+// Enum value maps for Lengths_Need.
+var (
+	Lengths_Need_name = map[int32]string{
+		0: "NEED_USUAL",
+		1: "NEED_CORRECTION",
+		2: "NEED_STORED",
+	}
+	Lengths_Need_value = map[string]int32{
+		"NEED_USUAL":      0,
+		"NEED_CORRECTION": 1,
+		"NEED_STORED":     2,
+	}
+)
+
+func (x Lengths_Need) Enum() *Lengths_Need {
+	p := new(Lengths_Need)
+	*p = x
+	return p
+}
+
+func (x Lengths_Need) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Lengths_Need) Descriptor() protoreflect.EnumDescriptor {
+	return file_command_proto_enumTypes[1].Descriptor()
+}
+
+func (Lengths_Need) Type() protoreflect.EnumType {
+	return &file_command_proto_enumTypes[1]
+}
+
+func (x Lengths_Need) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Lengths_Need.Descriptor instead.
+func (Lengths_Need) EnumDescriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{4, 0}
+}
+
 // As is other than usual from the sixth level on, for the sessions of disabled devices.
 type Put_As int32
 
@@ -117,11 +168,11 @@ func (x Put_As) String() string {
 }
 
 func (Put_As) Descriptor() protoreflect.EnumDescriptor {
-	return file_command_proto_enumTypes[1].Descriptor()
+	return file_command_proto_enumTypes[2].Descriptor()
 }
 
 func (Put_As) Type() protoreflect.EnumType {
-	return &file_command_proto_enumTypes[1]
+	return &file_command_proto_enumTypes[2]
 }
 
 func (x Put_As) Number() protoreflect.EnumNumber {
@@ -167,6 +218,7 @@ type Command struct {
 	//	*Command_Hear
 	//	*Command_HearingsPassed
 	//	*Command_TellTime
+	//	*Command_SurveyLengths
 	//	*Command_ReadIds
 	//	*Command_WriteIds
 	//	*Command_CountLate
@@ -506,6 +558,15 @@ func (x *Command) GetTellTime() bool {
 	if x != nil {
 		if x, ok := x.Op.(*Command_TellTime); ok {
 			return x.TellTime
+		}
+	}
+	return false
+}
+
+func (x *Command) GetSurveyLengths() bool {
+	if x != nil {
+		if x, ok := x.Op.(*Command_SurveyLengths); ok {
+			return x.SurveyLengths
 		}
 	}
 	return false
@@ -924,6 +985,11 @@ type Command_TellTime struct {
 	TellTime bool `protobuf:"varint,184,opt,name=tell_time,json=tellTime,proto3,oneof"`
 }
 
+type Command_SurveyLengths struct {
+	// From the seventh level on: asks for the reading_bytes of the live sessions.
+	SurveyLengths bool `protobuf:"varint,185,opt,name=survey_lengths,json=surveyLengths,proto3,oneof"`
+}
+
 type Command_ReadIds struct {
 	// From the fifth level on: in a meter's home for its external id, and in the shard of an id's hash for its bearers.
 	ReadIds *ReadIDs `protobuf:"bytes,200,opt,name=read_ids,json=readIds,proto3,oneof"`
@@ -1088,6 +1154,8 @@ func (*Command_Hear) isCommand_Op() {}
 func (*Command_HearingsPassed) isCommand_Op() {}
 
 func (*Command_TellTime) isCommand_Op() {}
+
+func (*Command_SurveyLengths) isCommand_Op() {}
 
 func (*Command_ReadIds) isCommand_Op() {}
 
@@ -1322,8 +1390,11 @@ func (x *Split) GetSalt() uint64 {
 }
 
 type Lengths struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ReadingBytes  []uint32               `protobuf:"varint,1,rep,packed,name=reading_bytes,json=readingBytes,proto3" json:"reading_bytes,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ReadingBytes []uint32               `protobuf:"varint,1,rep,packed,name=reading_bytes,json=readingBytes,proto3" json:"reading_bytes,omitempty"`
+	// The rest count from the seventh level on. If there are any of these, every other length is retired first.
+	InUse         []uint32     `protobuf:"varint,2,rep,packed,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
+	Need          Lengths_Need `protobuf:"varint,3,opt,name=need,proto3,enum=reweave.control.v1.Lengths_Need" json:"need,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1363,6 +1434,20 @@ func (x *Lengths) GetReadingBytes() []uint32 {
 		return x.ReadingBytes
 	}
 	return nil
+}
+
+func (x *Lengths) GetInUse() []uint32 {
+	if x != nil {
+		return x.InUse
+	}
+	return nil
+}
+
+func (x *Lengths) GetNeed() Lengths_Need {
+	if x != nil {
+		return x.Need
+	}
+	return Lengths_NEED_USUAL
 }
 
 // Ticket says when a call began, at the latest.
@@ -3691,7 +3776,9 @@ type Result struct {
 	// On a consumer's results, from the seventh level on: as in ReadingBatch.
 	Tried *uint64 `protobuf:"varint,271,opt,name=tried,proto3,oneof" json:"tried,omitempty"`
 	// On every result of a sealed shard.
-	Children      []uint32 `protobuf:"varint,80,rep,packed,name=children,proto3" json:"children,omitempty"`
+	Children []uint32 `protobuf:"varint,80,rep,packed,name=children,proto3" json:"children,omitempty"`
+	// survey_lengths: in order. 0 stands for the cluster's own.
+	ReadingBytes  []uint32 `protobuf:"varint,185,rep,packed,name=reading_bytes,json=readingBytes,proto3" json:"reading_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3992,6 +4079,13 @@ func (x *Result) GetChildren() []uint32 {
 	return nil
 }
 
+func (x *Result) GetReadingBytes() []uint32 {
+	if x != nil {
+		return x.ReadingBytes
+	}
+	return nil
+}
+
 // LateAnswers are downlinks that gateways got too late to send.
 type LateAnswers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4094,7 +4188,7 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\xae\x19\n" +
+	"feed.proto\x1a\x0etopology.proto\"\xd8\x19\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
@@ -4125,7 +4219,8 @@ const file_command_proto_rawDesc = "" +
 	"\x0etrouble_passed\x18\xb5\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\rtroublePassed\x126\n" +
 	"\x04hear\x18\xb6\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x04hear\x12K\n" +
 	"\x0fhearings_passed\x18\xb7\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x0ehearingsPassed\x12\x1e\n" +
-	"\ttell_time\x18\xb8\x01 \x01(\bH\x00R\btellTime\x129\n" +
+	"\ttell_time\x18\xb8\x01 \x01(\bH\x00R\btellTime\x12(\n" +
+	"\x0esurvey_lengths\x18\xb9\x01 \x01(\bH\x00R\rsurveyLengths\x129\n" +
 	"\bread_ids\x18\xc8\x01 \x01(\v2\x1b.reweave.control.v1.ReadIDsH\x00R\areadIds\x12<\n" +
 	"\twrite_ids\x18\xc9\x01 \x01(\v2\x1c.reweave.control.v1.WriteIDsH\x00R\bwriteIds\x12A\n" +
 	"\n" +
@@ -4177,9 +4272,16 @@ const file_command_proto_rawDesc = "" +
 	"\bchildren\x18\x02 \x03(\rR\bchildren\x12\x14\n" +
 	"\x05begun\x18\x03 \x03(\rR\x05begun\x12\x10\n" +
 	"\x03era\x18\x04 \x01(\x04R\x03era\x12\x12\n" +
-	"\x04salt\x18\x05 \x01(\x04R\x04salt\".\n" +
+	"\x04salt\x18\x05 \x01(\x04R\x04salt\"\xb9\x01\n" +
 	"\aLengths\x12#\n" +
-	"\rreading_bytes\x18\x01 \x03(\rR\freadingBytes\"\x83\x01\n" +
+	"\rreading_bytes\x18\x01 \x03(\rR\freadingBytes\x12\x15\n" +
+	"\x06in_use\x18\x02 \x03(\rR\x05inUse\x124\n" +
+	"\x04need\x18\x03 \x01(\x0e2 .reweave.control.v1.Lengths.NeedR\x04need\"<\n" +
+	"\x04Need\x12\x0e\n" +
+	"\n" +
+	"NEED_USUAL\x10\x00\x12\x13\n" +
+	"\x0fNEED_CORRECTION\x10\x01\x12\x0f\n" +
+	"\vNEED_STORED\x10\x02\"\x83\x01\n" +
 	"\x06Ticket\x12>\n" +
 	"\x06clocks\x18\x01 \x03(\v2&.reweave.control.v1.Ticket.ClocksEntryR\x06clocks\x1a9\n" +
 	"\vClocksEntry\x12\x10\n" +
@@ -4376,7 +4478,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05began\x18\x05 \x01(\x04R\x05began\"D\n" +
 	"\x06Settle\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
-	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\xdd\f\n" +
+	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\x83\r\n" +
 	"\x06Result\x125\n" +
 	"\x05heard\x18\xb6\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x05heard\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x14\n" +
@@ -4417,7 +4519,8 @@ const file_command_proto_rawDesc = "" +
 	"erasedKeys\x12Q\n" +
 	"\rlast_erasures\x18L \x03(\v2,.reweave.control.v1.Result.LastErasuresEntryR\flastErasures\x12\x1a\n" +
 	"\x05tried\x18\x8f\x02 \x01(\x04H\x00R\x05tried\x88\x01\x01\x12\x1a\n" +
-	"\bchildren\x18P \x03(\rR\bchildren\x1a?\n" +
+	"\bchildren\x18P \x03(\rR\bchildren\x12$\n" +
+	"\rreading_bytes\x18\xb9\x01 \x03(\rR\freadingBytes\x1a?\n" +
 	"\x11LastErasuresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B\b\n" +
@@ -4447,161 +4550,163 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_command_proto_goTypes = []any{
 	(Standing)(0),              // 0: reweave.control.v1.Standing
-	(Put_As)(0),                // 1: reweave.control.v1.Put.As
-	(*Command)(nil),            // 2: reweave.control.v1.Command
-	(*Reimports)(nil),          // 3: reweave.control.v1.Reimports
-	(*Sealed)(nil),             // 4: reweave.control.v1.Sealed
-	(*Split)(nil),              // 5: reweave.control.v1.Split
-	(*Lengths)(nil),            // 6: reweave.control.v1.Lengths
-	(*Ticket)(nil),             // 7: reweave.control.v1.Ticket
-	(*SessionRef)(nil),         // 8: reweave.control.v1.SessionRef
-	(*Hearing)(nil),            // 9: reweave.control.v1.Hearing
-	(*SessionRefs)(nil),        // 10: reweave.control.v1.SessionRefs
-	(*Census)(nil),             // 11: reweave.control.v1.Census
-	(*Regain)(nil),             // 12: reweave.control.v1.Regain
-	(*Put)(nil),                // 13: reweave.control.v1.Put
-	(*Configure)(nil),          // 14: reweave.control.v1.Configure
-	(*SettingsChange)(nil),     // 15: reweave.control.v1.SettingsChange
-	(*ExternalID)(nil),         // 16: reweave.control.v1.ExternalID
-	(*ReadIDs)(nil),            // 17: reweave.control.v1.ReadIDs
-	(*WriteIDs)(nil),           // 18: reweave.control.v1.WriteIDs
-	(*AppKeyChange)(nil),       // 19: reweave.control.v1.AppKeyChange
-	(*Erase)(nil),              // 20: reweave.control.v1.Erase
-	(*ErasedKey)(nil),          // 21: reweave.control.v1.ErasedKey
-	(*Aged)(nil),               // 22: reweave.control.v1.Aged
-	(*Rows)(nil),               // 23: reweave.control.v1.Rows
-	(*Exhumed)(nil),            // 24: reweave.control.v1.Exhumed
-	(*Recall)(nil),             // 25: reweave.control.v1.Recall
-	(*ColdKeys)(nil),           // 26: reweave.control.v1.ColdKeys
-	(*FormerKey)(nil),          // 27: reweave.control.v1.FormerKey
-	(*Former)(nil),             // 28: reweave.control.v1.Former
-	(*Meters)(nil),             // 29: reweave.control.v1.Meters
-	(*Position)(nil),           // 30: reweave.control.v1.Position
-	(*Claim)(nil),              // 31: reweave.control.v1.Claim
-	(*Release)(nil),            // 32: reweave.control.v1.Release
-	(*Doubt)(nil),              // 33: reweave.control.v1.Doubt
-	(*Advance)(nil),            // 34: reweave.control.v1.Advance
-	(*Settle)(nil),             // 35: reweave.control.v1.Settle
-	(*Result)(nil),             // 36: reweave.control.v1.Result
-	(*LateAnswers)(nil),        // 37: reweave.control.v1.LateAnswers
-	(*LateAnswer)(nil),         // 38: reweave.control.v1.LateAnswer
-	nil,                        // 39: reweave.control.v1.Ticket.ClocksEntry
-	nil,                        // 40: reweave.control.v1.Result.LastErasuresEntry
-	(*api.TopologyChange)(nil), // 41: reweave.v1.TopologyChange
-	(*api.Node)(nil),           // 42: reweave.v1.Node
-	(*api.Span)(nil),           // 43: reweave.v1.Span
-	(*api.HashRange)(nil),      // 44: reweave.v1.HashRange
-	(*api.Arrears)(nil),        // 45: reweave.v1.Arrears
-	(*api.MeterTrouble)(nil),   // 46: reweave.v1.MeterTrouble
-	(*api.Silence)(nil),        // 47: reweave.v1.Silence
-	(*api.Meter)(nil),          // 48: reweave.v1.Meter
-	(api.Profile)(0),           // 49: reweave.v1.Profile
-	(*api.SessionInfo)(nil),    // 50: reweave.v1.SessionInfo
-	(*api.Topology)(nil),       // 51: reweave.v1.Topology
-	(*api.KeyConflict)(nil),    // 52: reweave.v1.KeyConflict
+	(Lengths_Need)(0),          // 1: reweave.control.v1.Lengths.Need
+	(Put_As)(0),                // 2: reweave.control.v1.Put.As
+	(*Command)(nil),            // 3: reweave.control.v1.Command
+	(*Reimports)(nil),          // 4: reweave.control.v1.Reimports
+	(*Sealed)(nil),             // 5: reweave.control.v1.Sealed
+	(*Split)(nil),              // 6: reweave.control.v1.Split
+	(*Lengths)(nil),            // 7: reweave.control.v1.Lengths
+	(*Ticket)(nil),             // 8: reweave.control.v1.Ticket
+	(*SessionRef)(nil),         // 9: reweave.control.v1.SessionRef
+	(*Hearing)(nil),            // 10: reweave.control.v1.Hearing
+	(*SessionRefs)(nil),        // 11: reweave.control.v1.SessionRefs
+	(*Census)(nil),             // 12: reweave.control.v1.Census
+	(*Regain)(nil),             // 13: reweave.control.v1.Regain
+	(*Put)(nil),                // 14: reweave.control.v1.Put
+	(*Configure)(nil),          // 15: reweave.control.v1.Configure
+	(*SettingsChange)(nil),     // 16: reweave.control.v1.SettingsChange
+	(*ExternalID)(nil),         // 17: reweave.control.v1.ExternalID
+	(*ReadIDs)(nil),            // 18: reweave.control.v1.ReadIDs
+	(*WriteIDs)(nil),           // 19: reweave.control.v1.WriteIDs
+	(*AppKeyChange)(nil),       // 20: reweave.control.v1.AppKeyChange
+	(*Erase)(nil),              // 21: reweave.control.v1.Erase
+	(*ErasedKey)(nil),          // 22: reweave.control.v1.ErasedKey
+	(*Aged)(nil),               // 23: reweave.control.v1.Aged
+	(*Rows)(nil),               // 24: reweave.control.v1.Rows
+	(*Exhumed)(nil),            // 25: reweave.control.v1.Exhumed
+	(*Recall)(nil),             // 26: reweave.control.v1.Recall
+	(*ColdKeys)(nil),           // 27: reweave.control.v1.ColdKeys
+	(*FormerKey)(nil),          // 28: reweave.control.v1.FormerKey
+	(*Former)(nil),             // 29: reweave.control.v1.Former
+	(*Meters)(nil),             // 30: reweave.control.v1.Meters
+	(*Position)(nil),           // 31: reweave.control.v1.Position
+	(*Claim)(nil),              // 32: reweave.control.v1.Claim
+	(*Release)(nil),            // 33: reweave.control.v1.Release
+	(*Doubt)(nil),              // 34: reweave.control.v1.Doubt
+	(*Advance)(nil),            // 35: reweave.control.v1.Advance
+	(*Settle)(nil),             // 36: reweave.control.v1.Settle
+	(*Result)(nil),             // 37: reweave.control.v1.Result
+	(*LateAnswers)(nil),        // 38: reweave.control.v1.LateAnswers
+	(*LateAnswer)(nil),         // 39: reweave.control.v1.LateAnswer
+	nil,                        // 40: reweave.control.v1.Ticket.ClocksEntry
+	nil,                        // 41: reweave.control.v1.Result.LastErasuresEntry
+	(*api.TopologyChange)(nil), // 42: reweave.v1.TopologyChange
+	(*api.Node)(nil),           // 43: reweave.v1.Node
+	(*api.Span)(nil),           // 44: reweave.v1.Span
+	(*api.HashRange)(nil),      // 45: reweave.v1.HashRange
+	(*api.Arrears)(nil),        // 46: reweave.v1.Arrears
+	(*api.MeterTrouble)(nil),   // 47: reweave.v1.MeterTrouble
+	(*api.Silence)(nil),        // 48: reweave.v1.Silence
+	(*api.Meter)(nil),          // 49: reweave.v1.Meter
+	(api.Profile)(0),           // 50: reweave.v1.Profile
+	(*api.SessionInfo)(nil),    // 51: reweave.v1.SessionInfo
+	(*api.Topology)(nil),       // 52: reweave.v1.Topology
+	(*api.KeyConflict)(nil),    // 53: reweave.v1.KeyConflict
 }
 var file_command_proto_depIdxs = []int32{
-	10, // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
-	29, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
-	29, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
-	10, // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
-	10, // 4: reweave.control.v1.Command.forget:type_name -> reweave.control.v1.SessionRefs
-	10, // 5: reweave.control.v1.Command.relist:type_name -> reweave.control.v1.SessionRefs
-	12, // 6: reweave.control.v1.Command.regain:type_name -> reweave.control.v1.Regain
-	11, // 7: reweave.control.v1.Command.census:type_name -> reweave.control.v1.Census
-	13, // 8: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
-	10, // 9: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
-	10, // 10: reweave.control.v1.Command.suspend:type_name -> reweave.control.v1.SessionRefs
-	10, // 11: reweave.control.v1.Command.supersede_suspended:type_name -> reweave.control.v1.SessionRefs
-	14, // 12: reweave.control.v1.Command.configure:type_name -> reweave.control.v1.Configure
-	10, // 13: reweave.control.v1.Command.wake:type_name -> reweave.control.v1.SessionRefs
-	10, // 14: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
-	3,  // 15: reweave.control.v1.Command.note_reimports:type_name -> reweave.control.v1.Reimports
-	10, // 16: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
-	23, // 17: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
-	25, // 18: reweave.control.v1.Command.recall:type_name -> reweave.control.v1.Recall
-	10, // 19: reweave.control.v1.Command.thaw:type_name -> reweave.control.v1.SessionRefs
-	10, // 20: reweave.control.v1.Command.reprieve:type_name -> reweave.control.v1.SessionRefs
-	10, // 21: reweave.control.v1.Command.describe_former:type_name -> reweave.control.v1.SessionRefs
-	10, // 22: reweave.control.v1.Command.note_offers:type_name -> reweave.control.v1.SessionRefs
-	29, // 23: reweave.control.v1.Command.destroy_keys:type_name -> reweave.control.v1.Meters
-	10, // 24: reweave.control.v1.Command.inherit_trouble:type_name -> reweave.control.v1.SessionRefs
-	10, // 25: reweave.control.v1.Command.trouble_passed:type_name -> reweave.control.v1.SessionRefs
-	10, // 26: reweave.control.v1.Command.hear:type_name -> reweave.control.v1.SessionRefs
-	10, // 27: reweave.control.v1.Command.hearings_passed:type_name -> reweave.control.v1.SessionRefs
-	17, // 28: reweave.control.v1.Command.read_ids:type_name -> reweave.control.v1.ReadIDs
-	18, // 29: reweave.control.v1.Command.write_ids:type_name -> reweave.control.v1.WriteIDs
-	37, // 30: reweave.control.v1.Command.count_late:type_name -> reweave.control.v1.LateAnswers
-	30, // 31: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
-	31, // 32: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
-	34, // 33: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
-	35, // 34: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
-	32, // 35: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
-	33, // 36: reweave.control.v1.Command.doubt:type_name -> reweave.control.v1.Doubt
-	20, // 37: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
-	5,  // 38: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
-	22, // 39: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
-	41, // 40: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	42, // 41: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
-	6,  // 42: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
-	4,  // 43: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
-	43, // 44: reweave.control.v1.Command.within:type_name -> reweave.v1.Span
-	7,  // 45: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
-	24, // 46: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
-	8,  // 47: reweave.control.v1.Reimports.refs:type_name -> reweave.control.v1.SessionRef
-	44, // 48: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
-	39, // 49: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
-	45, // 50: reweave.control.v1.SessionRef.arrears:type_name -> reweave.v1.Arrears
-	46, // 51: reweave.control.v1.SessionRef.trouble:type_name -> reweave.v1.MeterTrouble
-	9,  // 52: reweave.control.v1.SessionRef.hearings:type_name -> reweave.control.v1.Hearing
-	47, // 53: reweave.control.v1.SessionRef.early_silence:type_name -> reweave.v1.Silence
-	8,  // 54: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	44, // 55: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
-	8,  // 56: reweave.control.v1.Regain.refs:type_name -> reweave.control.v1.SessionRef
-	48, // 57: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	47, // 58: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
-	45, // 59: reweave.control.v1.Put.arrears:type_name -> reweave.v1.Arrears
-	46, // 60: reweave.control.v1.Put.troubles:type_name -> reweave.v1.MeterTrouble
-	1,  // 61: reweave.control.v1.Put.as:type_name -> reweave.control.v1.Put.As
-	15, // 62: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
-	8,  // 63: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
-	48, // 64: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
-	48, // 65: reweave.control.v1.SettingsChange.beside:type_name -> reweave.v1.Meter
-	16, // 66: reweave.control.v1.WriteIDs.ids:type_name -> reweave.control.v1.ExternalID
-	16, // 67: reweave.control.v1.WriteIDs.drop_bearers:type_name -> reweave.control.v1.ExternalID
-	16, // 68: reweave.control.v1.WriteIDs.add_bearers:type_name -> reweave.control.v1.ExternalID
-	8,  // 69: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
-	8,  // 70: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
-	21, // 71: reweave.control.v1.Erase.keys:type_name -> reweave.control.v1.ErasedKey
-	48, // 72: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
-	49, // 73: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
-	27, // 74: reweave.control.v1.ColdKeys.former_keys:type_name -> reweave.control.v1.FormerKey
-	8,  // 75: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
-	43, // 76: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	8,  // 77: reweave.control.v1.Result.heard:type_name -> reweave.control.v1.SessionRef
-	0,  // 78: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	8,  // 79: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	50, // 80: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	43, // 81: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	51, // 82: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	52, // 83: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	8,  // 84: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	8,  // 85: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
-	19, // 86: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
-	28, // 87: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
-	16, // 88: reweave.control.v1.Result.external_ids:type_name -> reweave.control.v1.ExternalID
-	21, // 89: reweave.control.v1.Result.erased_keys:type_name -> reweave.control.v1.ErasedKey
-	40, // 90: reweave.control.v1.Result.last_erasures:type_name -> reweave.control.v1.Result.LastErasuresEntry
-	38, // 91: reweave.control.v1.LateAnswers.answers:type_name -> reweave.control.v1.LateAnswer
-	92, // [92:92] is the sub-list for method output_type
-	92, // [92:92] is the sub-list for method input_type
-	92, // [92:92] is the sub-list for extension type_name
-	92, // [92:92] is the sub-list for extension extendee
-	0,  // [0:92] is the sub-list for field type_name
+	11, // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
+	30, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
+	30, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
+	11, // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
+	11, // 4: reweave.control.v1.Command.forget:type_name -> reweave.control.v1.SessionRefs
+	11, // 5: reweave.control.v1.Command.relist:type_name -> reweave.control.v1.SessionRefs
+	13, // 6: reweave.control.v1.Command.regain:type_name -> reweave.control.v1.Regain
+	12, // 7: reweave.control.v1.Command.census:type_name -> reweave.control.v1.Census
+	14, // 8: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
+	11, // 9: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
+	11, // 10: reweave.control.v1.Command.suspend:type_name -> reweave.control.v1.SessionRefs
+	11, // 11: reweave.control.v1.Command.supersede_suspended:type_name -> reweave.control.v1.SessionRefs
+	15, // 12: reweave.control.v1.Command.configure:type_name -> reweave.control.v1.Configure
+	11, // 13: reweave.control.v1.Command.wake:type_name -> reweave.control.v1.SessionRefs
+	11, // 14: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
+	4,  // 15: reweave.control.v1.Command.note_reimports:type_name -> reweave.control.v1.Reimports
+	11, // 16: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
+	24, // 17: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
+	26, // 18: reweave.control.v1.Command.recall:type_name -> reweave.control.v1.Recall
+	11, // 19: reweave.control.v1.Command.thaw:type_name -> reweave.control.v1.SessionRefs
+	11, // 20: reweave.control.v1.Command.reprieve:type_name -> reweave.control.v1.SessionRefs
+	11, // 21: reweave.control.v1.Command.describe_former:type_name -> reweave.control.v1.SessionRefs
+	11, // 22: reweave.control.v1.Command.note_offers:type_name -> reweave.control.v1.SessionRefs
+	30, // 23: reweave.control.v1.Command.destroy_keys:type_name -> reweave.control.v1.Meters
+	11, // 24: reweave.control.v1.Command.inherit_trouble:type_name -> reweave.control.v1.SessionRefs
+	11, // 25: reweave.control.v1.Command.trouble_passed:type_name -> reweave.control.v1.SessionRefs
+	11, // 26: reweave.control.v1.Command.hear:type_name -> reweave.control.v1.SessionRefs
+	11, // 27: reweave.control.v1.Command.hearings_passed:type_name -> reweave.control.v1.SessionRefs
+	18, // 28: reweave.control.v1.Command.read_ids:type_name -> reweave.control.v1.ReadIDs
+	19, // 29: reweave.control.v1.Command.write_ids:type_name -> reweave.control.v1.WriteIDs
+	38, // 30: reweave.control.v1.Command.count_late:type_name -> reweave.control.v1.LateAnswers
+	31, // 31: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
+	32, // 32: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
+	35, // 33: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
+	36, // 34: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
+	33, // 35: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
+	34, // 36: reweave.control.v1.Command.doubt:type_name -> reweave.control.v1.Doubt
+	21, // 37: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
+	6,  // 38: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
+	23, // 39: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
+	42, // 40: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	43, // 41: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	7,  // 42: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
+	5,  // 43: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
+	44, // 44: reweave.control.v1.Command.within:type_name -> reweave.v1.Span
+	8,  // 45: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
+	25, // 46: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
+	9,  // 47: reweave.control.v1.Reimports.refs:type_name -> reweave.control.v1.SessionRef
+	45, // 48: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
+	1,  // 49: reweave.control.v1.Lengths.need:type_name -> reweave.control.v1.Lengths.Need
+	40, // 50: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	46, // 51: reweave.control.v1.SessionRef.arrears:type_name -> reweave.v1.Arrears
+	47, // 52: reweave.control.v1.SessionRef.trouble:type_name -> reweave.v1.MeterTrouble
+	10, // 53: reweave.control.v1.SessionRef.hearings:type_name -> reweave.control.v1.Hearing
+	48, // 54: reweave.control.v1.SessionRef.early_silence:type_name -> reweave.v1.Silence
+	9,  // 55: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
+	45, // 56: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
+	9,  // 57: reweave.control.v1.Regain.refs:type_name -> reweave.control.v1.SessionRef
+	49, // 58: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	48, // 59: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
+	46, // 60: reweave.control.v1.Put.arrears:type_name -> reweave.v1.Arrears
+	47, // 61: reweave.control.v1.Put.troubles:type_name -> reweave.v1.MeterTrouble
+	2,  // 62: reweave.control.v1.Put.as:type_name -> reweave.control.v1.Put.As
+	16, // 63: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
+	9,  // 64: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
+	49, // 65: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
+	49, // 66: reweave.control.v1.SettingsChange.beside:type_name -> reweave.v1.Meter
+	17, // 67: reweave.control.v1.WriteIDs.ids:type_name -> reweave.control.v1.ExternalID
+	17, // 68: reweave.control.v1.WriteIDs.drop_bearers:type_name -> reweave.control.v1.ExternalID
+	17, // 69: reweave.control.v1.WriteIDs.add_bearers:type_name -> reweave.control.v1.ExternalID
+	9,  // 70: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
+	9,  // 71: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
+	22, // 72: reweave.control.v1.Erase.keys:type_name -> reweave.control.v1.ErasedKey
+	49, // 73: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
+	50, // 74: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
+	28, // 75: reweave.control.v1.ColdKeys.former_keys:type_name -> reweave.control.v1.FormerKey
+	9,  // 76: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
+	44, // 77: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	9,  // 78: reweave.control.v1.Result.heard:type_name -> reweave.control.v1.SessionRef
+	0,  // 79: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	9,  // 80: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	51, // 81: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	44, // 82: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	52, // 83: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	53, // 84: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	9,  // 85: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	9,  // 86: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
+	20, // 87: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
+	29, // 88: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
+	17, // 89: reweave.control.v1.Result.external_ids:type_name -> reweave.control.v1.ExternalID
+	22, // 90: reweave.control.v1.Result.erased_keys:type_name -> reweave.control.v1.ErasedKey
+	41, // 91: reweave.control.v1.Result.last_erasures:type_name -> reweave.control.v1.Result.LastErasuresEntry
+	39, // 92: reweave.control.v1.LateAnswers.answers:type_name -> reweave.control.v1.LateAnswer
+	93, // [93:93] is the sub-list for method output_type
+	93, // [93:93] is the sub-list for method input_type
+	93, // [93:93] is the sub-list for extension type_name
+	93, // [93:93] is the sub-list for extension extendee
+	0,  // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -4639,6 +4744,7 @@ func file_command_proto_init() {
 		(*Command_Hear)(nil),
 		(*Command_HearingsPassed)(nil),
 		(*Command_TellTime)(nil),
+		(*Command_SurveyLengths)(nil),
 		(*Command_ReadIds)(nil),
 		(*Command_WriteIds)(nil),
 		(*Command_CountLate)(nil),
@@ -4676,7 +4782,7 @@ func file_command_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,

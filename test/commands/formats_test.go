@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -200,6 +201,27 @@ func TestTooManyLengthsAreRefusedWhole(t *testing.T) {
 	if others := must(s.admin.Topology(s.ctx)).OtherReadingBytes; len(others) > 0 {
 		t.Errorf("the cluster has lengths %v", others)
 	}
+}
+
+func TestAWrongListDoesNotUseUpTheLengths(t *testing.T) {
+	s := newSite(t)
+	write := func(name string, from, to int, length func(number int) int) {
+		list := formatsHeader
+		for number := from; number < to; number++ {
+			list += newMeter(number, 0).row(fmt.Sprintf("lean,%d,,", length(number)))
+		}
+		s.write(name, list)
+	}
+	write("wrong.csv", 0, 31, func(number int) int { return number + 1 })
+	write("right.csv", 0, 31, func(int) int { return 44 })
+	write("more.csv", 31, 33, func(number int) int { return number + 30 })
+	s.run("meters import wrong.csv")
+	station := s.station(s.credential("station:"+gateway), client.StationOptions{})
+	s.refused("meters import more.csv", "will be refused again until the cause is mended")
+	s.run("meters import right.csv")
+	s.run("meters import more.csv")
+	s.run("status", "40, 44, 61 and 62 bytes")
+	await.Until(s, "the station to learn them", func() bool { return slices.Contains(station.Lengths(), 62) })
 }
 
 func TestAnImportGoesOnPastAMeterWhoseFormatsShareAFlag(t *testing.T) {

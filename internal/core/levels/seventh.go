@@ -8,4 +8,6 @@ const (
 	RoomForLookalikes Rule = Seventh
 	// WeighedWork lets a slow node give up a part of its leaders, and its part of the search.
 	WeighedWork Rule = Seventh
+	// RetiredLengths lets the reading lengths that no live session has make room for others.
+	RetiredLengths Rule = Seventh
 )

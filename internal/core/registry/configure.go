@@ -47,7 +47,7 @@ func (g Registry) ConfigureMeters(ctx context.Context, r *api.PutMetersRequest) 
 		}
 	}
 	var changes []*control.SettingsChange
-	var lengths []uint32
+	var live []*api.Meter
 	for _, m := range r.Meters {
 		current, pending := rows[newest[place{m.DevEui, false}]], rows[newest[place{m.DevEui, true}]]
 		if !isLive(current) {
@@ -64,19 +64,20 @@ func (g Registry) ConfigureMeters(ctx context.Context, r *api.PutMetersRequest) 
 		if err != nil {
 			return nil, invalid(m, err)
 		}
-		changes, lengths = append(changes, own...), m.AppendNewLengths(lengths)
+		changes, live = append(changes, own...), append(live, m)
 		response.Configured++
 	}
-	if g.AddLengths != nil && len(lengths) > 0 {
-		if err := g.AddLengths(ctx, lengths); err != nil {
-			return nil, err
-		}
+	if err := g.addLengthsOf(ctx, live); err != nil {
+		return nil, err
 	}
 	// The current sessions go last, since the repeat of a call that has changed them finds nothing for a pending one to follow.
 	for _, current := range []bool{false, true} {
 		if err := g.configure(ctx, slices.DeleteFunc(slices.Clone(changes), func(c *control.SettingsChange) bool { return c.AsPut != current })); err != nil {
 			return nil, err
 		}
+	}
+	if err := g.keepLengthsOf(ctx, live); err != nil {
+		return nil, err
 	}
 	if err := g.checkNoneJoined(ctx, changes, newest); err != nil {
 		return nil, err

@@ -124,6 +124,9 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 		err = g.tidy(ctx, meters, listed, stored)
 	}
 	if err == nil {
+		err = g.keepLengthsOf(ctx, meters)
+	}
+	if err == nil {
 		err = g.setExternalIDs(ctx, ids)
 	}
 	if err != nil {

@@ -32,8 +32,8 @@ type Registry struct {
 	Shards control.Shards
 	// Reached, if set, says whether the cluster has taken up a level of formats. It is asked only about calls that need that.
 	Reached func(ctx context.Context, level uint32) (bool, error)
-	// AddLengths, if set, is told of meters' reading lengths before they are stored.
-	AddLengths func(context.Context, []uint32) error
+	// AddLengths, if set, is told of meters' reading lengths before they are stored. It fails with FailedPrecondition if there are too many.
+	AddLengths func(context.Context, *control.Lengths) error
 	// OnAppKeyChange, if set, is told of each live session that is given another AppSKey, even by a call that then fails.
 	OnAppKeyChange func(*control.AppKeyChange)
 	// Erasing is for EraseMeters.

@@ -52,6 +52,11 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 		return l.directory.Relist(op.Relist.GetRefs())
 	case *control.Command_Regain:
 		return l.regain(op.Regain)
+	case *control.Command_SurveyLengths:
+		if !l.level.Has(levels.RetiredLengths) {
+			return errNotFinal
+		}
+		return &control.Result{ReadingBytes: sessions.LengthsInUse(l.sessions)}
 	case *control.Command_Census:
 		return l.census(op.Census)
 	case *control.Command_Put:

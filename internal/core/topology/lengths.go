@@ -8,10 +8,15 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 )
 
 // MaxLengths bounds a cluster's reading lengths, since repair keeps tables for each.
 const MaxLengths = 32
+
+// spareLengths are for the right list after a wrong one, whose lengths are in use until it has been stored.
+const spareLengths = 8
 
 // ReadingBytes returns every reading length in use, in order.
 func ReadingBytes(t *api.Topology) []uint32 {
@@ -23,22 +28,38 @@ func ReadingBytes(t *api.Topology) []uint32 {
 // Lengths is ReadingBytes, as package frame wants it.
 func Lengths(t *api.Topology) frame.Lengths { return frame.LengthsOf(ReadingBytes(t)) }
 
+// ReadingBytesEver returns the retired ones too. It only ever grows.
+func ReadingBytesEver(t *api.Topology) []uint32 {
+	return slices.Sorted(slices.Values(slices.Concat(ReadingBytes(t), t.GetRetiredReadingBytes())))
+}
+
 // AddLengths returns the topology with more reading lengths, or t itself if it has them all.
-func AddLengths(t *api.Topology, lengths []uint32) (*api.Topology, error) {
-	others := slices.Clone(t.OtherReadingBytes)
-	for _, n := range lengths {
-		if n != t.ReadingBytes && !slices.Contains(others, n) {
-			others = append(others, n)
-		}
-	}
-	if len(others) == len(t.OtherReadingBytes) {
+func AddLengths(t *api.Topology, asked *control.Lengths) (*api.Topology, error) {
+	others, most := slices.Concat(t.OtherReadingBytes, asked.ReadingBytes), MaxLengths
+	if !slices.ContainsFunc(asked.ReadingBytes, func(n uint32) bool { return n != t.ReadingBytes && !slices.Contains(t.OtherReadingBytes, n) }) {
 		return t, nil
 	}
-	if len(others) >= MaxLengths {
-		return nil, fmt.Errorf("a cluster takes at most %d reading lengths, and this would make %d", MaxLengths, len(others)+1)
+	if Has(t, levels.RetiredLengths) {
+		if len(asked.InUse) > 0 {
+			others = slices.DeleteFunc(others, func(n uint32) bool {
+				return !slices.Contains(asked.InUse, n) && !slices.Contains(asked.ReadingBytes, n)
+			})
+		}
+		switch asked.Need {
+		case control.Lengths_NEED_CORRECTION:
+			most += spareLengths
+		case control.Lengths_NEED_STORED:
+			most = frame.MaxReadingLen
+		default:
+		}
 	}
 	slices.Sort(others)
+	others = slices.DeleteFunc(slices.Compact(others), func(n uint32) bool { return n == t.ReadingBytes })
+	if len(others) >= most {
+		return nil, fmt.Errorf("a cluster takes at most %d reading lengths, and this would make %d", MaxLengths, len(others)+1)
+	}
 	next := proto.CloneOf(t)
 	next.OtherReadingBytes, next.Version = others, t.Version+1
+	next.RetiredReadingBytes = slices.DeleteFunc(ReadingBytesEver(t), func(n uint32) bool { return n == t.ReadingBytes || slices.Contains(others, n) })
 	return next, nil
 }

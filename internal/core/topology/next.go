@@ -28,7 +28,7 @@ func Next(now *api.Topology, body []byte) (*api.Topology, error) {
 		return Raise(now, level), nil
 	}
 	if lengths := command.GetAddLengths(); lengths != nil {
-		return AddLengths(now, lengths.ReadingBytes)
+		return AddLengths(now, lengths)
 	}
 	if sealed := command.GetSealed(); sealed != nil {
 		return Seal(now, sealed.Parent, sealed.Children)

@@ -68,6 +68,7 @@ func Restored(lost *api.Topology, places []*api.Node, nowUnix int64) (*api.Topol
 	}
 	t.Version, t.Nodes = Overruling(lost.Version+1, time.Unix(nowUnix, 0)), append(gone, t.Nodes...)
 	t.Revoked = append(slices.Clip(lost.Revoked), pki.BarEarlierNodes(max(nowUnix, RestoreOf(lost)+1)))
+	t.RetiredReadingBytes = lost.RetiredReadingBytes
 	t.OtherReadingBytes, t.NewestEra, t.Histories = lost.OtherReadingBytes, lost.NewestEra, lost.Histories
 	t.Recoveries = slices.Collect(Recoveries(lost))
 	t.Level = lost.Level // only the operator makes an upgrade final

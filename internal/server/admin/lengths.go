@@ -14,10 +14,10 @@ import (
 )
 
 // addLengths makes the cluster ready for meters with these reading lengths.
-func (s Service) addLengths(ctx context.Context, lengths []uint32) error {
+func (s Service) addLengths(ctx context.Context, lengths *control.Lengths) error {
 	now := s.Layout.Get()
 	return spreadLengths(ctx, s.Process, now, lengths, s.Router.Alive, func() (*api.Topology, error) {
-		result, err := s.Router.Execute(ctx, topology.MetadataGroup(now), &control.Command{Op: &control.Command_AddLengths{AddLengths: &control.Lengths{ReadingBytes: lengths}}})
+		result, err := s.Router.Execute(ctx, topology.MetadataGroup(now), &control.Command{Op: &control.Command_AddLengths{AddLengths: lengths}})
 		if err != nil {
 			return nil, err
 		}
@@ -28,7 +28,7 @@ func (s Service) addLengths(ctx context.Context, lengths []uint32) error {
 
 // spreadLengths calls add if the topology lacks a length, and waits for the peers to have that topology. Until a node knows
 // a length, it takes damaged frames of that length for noise. One that is known here may have just been added by another call.
-func spreadLengths(ctx context.Context, p loop.Process, top *api.Topology, lengths []uint32, alive func() map[uint32]*control.Beacon, add func() (*api.Topology, error)) error {
+func spreadLengths(ctx context.Context, p loop.Process, top *api.Topology, lengths *control.Lengths, alive func() map[uint32]*control.Beacon, add func() (*api.Topology, error)) error {
 	anyBehind := func() (behind bool) {
 		for _, beacon := range alive() {
 			behind = behind || beacon.GetTopologyVersion() < top.Version
@@ -42,7 +42,7 @@ func spreadLengths(ctx context.Context, p loop.Process, top *api.Topology, lengt
 		if top, err = add(); err != nil {
 			return err
 		}
-	case len(top.OtherReadingBytes) == 0 || !anyBehind():
+	case len(top.OtherReadingBytes) == 0 || lengths.Need == control.Lengths_NEED_STORED || !anyBehind():
 		return nil
 	}
 	const patience = time.Second

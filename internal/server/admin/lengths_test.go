@@ -18,7 +18,7 @@ func TestAPutWaitsForALengthThatAnotherHasJustAdded(t *testing.T) {
 	for _, lag := range []time.Duration{0, 300 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			began, top := time.Now(), &api.Topology{Version: 2, ReadingBytes: 40, OtherReadingBytes: []uint32{100}}
-			err := spreadLengths(t.Context(), loop.System, top, []uint32{100}, func() map[uint32]*control.Beacon {
+			err := spreadLengths(t.Context(), loop.System, top, &control.Lengths{ReadingBytes: []uint32{100}}, func() map[uint32]*control.Beacon {
 				if time.Since(began) < lag {
 					return map[uint32]*control.Beacon{2: {TopologyVersion: 1}}
 				}
@@ -35,7 +35,7 @@ func TestAPutThatIsCalledOffWaitsForNoLength(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	looks := 0
-	err := spreadLengths(ctx, loop.System, &api.Topology{Version: 2, ReadingBytes: 40, OtherReadingBytes: []uint32{100}}, []uint32{100}, func() map[uint32]*control.Beacon {
+	err := spreadLengths(ctx, loop.System, &api.Topology{Version: 2, ReadingBytes: 40, OtherReadingBytes: []uint32{100}}, &control.Lengths{ReadingBytes: []uint32{100}}, func() map[uint32]*control.Beacon {
 		looks++
 		return map[uint32]*control.Beacon{2: {TopologyVersion: 1}}
 	}, nil)

@@ -241,3 +241,20 @@ func (s *Store) freeUnusedKinds() {
 		}
 	}
 }
+
+// LengthsInUse returns the reading lengths of the live sessions, in order, with 0 for the cluster's. It reads every row.
+func LengthsInUse(s *Store) (lengths []uint32) {
+	var used [maxKinds]bool
+	for r := range table.Row(s.rows.Rows()) {
+		if m := s.At(r); m.Live() && !used[m.Kind()%maxKinds] {
+			used[m.Kind()%maxKinds] = true
+			k := s.kindOf(m)
+			lengths = append(lengths, uint32(k.readingLen))
+			for _, f := range k.otherFormats() {
+				lengths = append(lengths, uint32(f.readingLen))
+			}
+		}
+	}
+	slices.Sort(lengths)
+	return slices.Compact(lengths)
+}
