@@ -45,6 +45,7 @@ func TestAFleetIsImportedAfterItsFramesWithNoCounters(t *testing.T) {
 	if out, _ := s.command("status").Output(); !strings.Contains(string(out), "120 waiting, 0 delivered") {
 		t.Errorf("the status is\n%s", out)
 	}
+	s.awaitStatus("gave no reading: unknown_meter")
 
 	s.write("fleet.csv", list)
 	s.run("meters import fleet.csv --fport 2 --confirmed", "Added 40", "--new-meters")
@@ -59,4 +60,8 @@ func TestAFleetIsImportedAfterItsFramesWithNoCounters(t *testing.T) {
 		kept := s.totals().Kept
 		return kept.Waiting == 0 && kept.Delivered == meters*frames
 	})
+	await.Until(s, "status to take the reports back", func() bool { return !strings.Contains(s.status(), "gave no reading") })
+	for number := range 4 {
+		s.run("meters history "+newMeter(number, 0).name(), "3 delivered, 0 lost, 0 failed copies")
+	}
 }
