@@ -12,4 +12,6 @@
 **Also considered.** Subtracting the window's delivered kept frames from its verdicts needs no table. But frames are not reports, they have no reason, and an import that delivers yesterday's frames would hide today's wrong keys.
 Any owed pass could have excused a loss, but a large cluster nearly always owes a sweep.
 
-**Tests.** `TestLateKeysTakeBackTheirOwnReportsInTheTrend`, `TestCopiesThatGaveAReadingLaterHaveNotFailed`, `TestTrafficProblems` and `TestAStormIsNotTakenForAYear`.
+The history's first fix compared only bytes, and passed its own test. On real nodes it changed nothing, since a clean reading keeps its report without the frame. So the kept copy is found by its station, id and time, and gives the bytes.
+
+**Tests.** `TestAFleetIsImportedAfterItsFramesWithNoCounters` on real nodes, `TestLateKeysTakeBackTheirOwnReportsInTheTrend`, `TestCopiesThatGaveAReadingLaterHaveNotFailed`, `TestTrafficProblems` and `TestAStormIsNotTakenForAYear`.

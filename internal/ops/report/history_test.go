@@ -64,15 +64,17 @@ func TestABacklogLeavesTheRestOfAPauseOverdue(t *testing.T) {
 }
 
 func TestCopiesThatGaveAReadingLaterHaveNotFailed(t *testing.T) {
+	var id uint64
 	copyOf := func(station uint64, data string, reason api.Reason) *api.Verdict {
-		return &api.Verdict{TimeUnixMs: 1000, Station: station, Report: &api.Report{Frame: []byte(data)}, Reason: reason}
+		id++
+		return &api.Verdict{TimeUnixMs: 1000, Station: station, Report: &api.Report{Id: id, Frame: []byte(data)}, Reason: reason}
 	}
 	verdicts := []*api.Verdict{
 		copyOf(1, "kept", api.Reason_REASON_UNKNOWN_METER), copyOf(2, "kept", api.Reason_REASON_UNKNOWN_METER), copyOf(1, "kept", api.Reason_REASON_COUNTER_USED),
 		copyOf(1, "m?nded", api.Reason_REASON_NOISE), copyOf(3, "mended", api.Reason_REASON_BAD_TAG), copyOf(1, "other", api.Reason_REASON_BAD_TAG),
 	}
 	h := NewHistory(&api.MeterHistoryRequest{}, &api.MeterHistory{Complete: true, Failures: verdicts, Readings: []*api.Reading{
-		{TimeUnixMs: 1000, Receptions: []*api.Reception{{Station: 1, Report: verdicts[0].Report}}},
+		{TimeUnixMs: 1000, Receptions: []*api.Reception{{Station: 1, Report: &api.Report{Id: 1}}}},
 		{TimeUnixMs: 1000, Fcnt: 1, RebuiltFrame: []byte("mended"), Receptions: []*api.Reception{{Station: 1, Report: verdicts[3].Report}}},
 	}})
 	if h.FailedCopies != 2 || h.Events[2].Outcome != "counter_used" || len(h.Events[0].Heard) != 2 || len(h.Events[1].Heard) != 2 {
