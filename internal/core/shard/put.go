@@ -83,10 +83,12 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 			if !l.putOne(&p, room, result) {
 				return sessions.ErrTooManyKinds
 			}
-			if p.as == control.Put_AS_DORMANT {
+			switch p.as {
+			case control.Put_AS_DORMANT:
 				chill{l}.endUnused(record.RefOf(m), 0)
-			} else if p.as == control.Put_AS_DISABLED {
+			case control.Put_AS_DISABLED:
 				chill{l}.endUnused(record.RefOf(m), min(m.DisabledByUnixMs, l.nowMs))
+			default:
 			}
 		}
 	}
