@@ -25,11 +25,11 @@ const (
 type Relay int32
 
 const (
-	// The station has no network server, or its agent is of release 0.7 or earlier.
+	// The station does not say, as an agent of release 0.7 does not.
 	Relay_RELAY_UNSPECIFIED Relay = 0
 	// The server acknowledged it while it was fresh.
 	Relay_RELAY_ANSWERED Relay = 1
-	// The server did not, or the station kept it back behind its meter's earlier frames. A forwarder is to send it.
+	// The server did not, the station has none, or it kept the frame back behind its meter's earlier ones. A forwarder is to send it.
 	Relay_RELAY_OWED Relay = 2
 )
 

@@ -124,6 +124,7 @@ type Station struct {
 	servers     []string // as a node last listed them
 	sameZone    sync.Map // by server, the []string of others that may fail with it
 	lengths     frame.Lengths
+	forwarding  api.Forwarding
 	position    *api.Position
 	spool       *api.Spool
 	spooled     Backlog

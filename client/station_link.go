@@ -337,6 +337,7 @@ func (s *Station) settle(l *link, r *api.Receipt) {
 		s.hearOfPeers(l, r.Peers)
 	}
 	if l == s.link {
+		s.forwarding = r.Forwarding
 		s.heard(l, r, now)
 	} else if l.inFlight() == 0 && (l != s.standby || r.Move) {
 		l.hangUp(errRetired)

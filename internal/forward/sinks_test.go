@@ -14,7 +14,7 @@ import (
 	"fernmoor.example/reweave/internal/lab/localcluster"
 )
 
-func awaitLogged(t *testing.T, p *localcluster.Process, text string) {
+func awaitLogged(t testing.TB, p *localcluster.Process, text string) {
 	t.Helper()
 	await.Until(t, "the log to say: "+text, func() bool { return strings.Contains(logOf(p), text) })
 }

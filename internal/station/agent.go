@@ -11,10 +11,12 @@ import (
 	"net"
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/probe"
 	"fernmoor.example/reweave/internal/recall"
@@ -22,13 +24,7 @@ import (
 	"fernmoor.example/reweave/internal/station/spool"
 )
 
-const (
-	totalsEvery = 5 * time.Minute
-	// serverSpool is the directory, within the spool's, for the network server's frames.
-	serverSpool = "network-server"
-	// serverQuarters of the room are for that.
-	serverQuarters = 1
-)
+const totalsEvery = 5 * time.Minute
 
 // Config is what an agent needs.
 type Config struct {
@@ -49,6 +45,7 @@ type agent struct {
 	Config
 	counts                  counters
 	relay                   *relay
+	resender                *resender // nil if relay is
 	toCluster               inlet
 	thrift                  thrift
 	malformed, wrongGateway *complaint
@@ -68,7 +65,7 @@ func Run(ctx context.Context, config Config) error {
 	defer stopProbes()
 	a.Log.Info("listening for the packet forwarder", "address", a.Forwarder.LocalAddr(), "gateway", a.Gateway, "network_server", a.NetworkServer)
 	tasks, ctx := errgroup.WithContext(ctx)
-	a.start(ctx, tasks, a.allow)
+	a.start(ctx, tasks, a.allowance())
 	tasks.Go(func() error { return a.listen(socket) })
 	tasks.Go(func() error {
 		each(time.Tick(totalsEvery), ctx.Done(), func() { logTotals(a.Log, &a.counts) })
@@ -80,45 +77,41 @@ func Run(ctx context.Context, config Config) error {
 	return err
 }
 
-// start adds the tasks of the gateway's outboxes, which last until close. Each gets so many quarters of its room.
-func (a *agent) start(ctx context.Context, tasks *errgroup.Group, allow func(quarters int64) allowance) {
-	forCluster := allow(4)
+// start adds the gateway's tasks, which last until ctx has ended and close is called.
+func (a *agent) start(ctx context.Context, tasks *errgroup.Group, size allowance) {
+	a.toCluster = inlet{make(chan heard, heardQueue), &a.counts.cluster}
 	if a.NetworkServer != "" {
-		log := a.Log.With("for", "network server")
-		forCluster = allow(4 - serverQuarters)
-		forCluster.beside = &serverLoad{counts: &a.counts}
-		toServer := inlet{make(chan heard, heardQueue), &a.counts.server}
-		throttle := cmp.Or(a.thrift.toServer, semtech.NewThrottle())
-		a.relay = newRelay(ctx, semtech.ByName(a.NetworkServer), a.Forwarder, toServer, throttle, &a.counts, a.Log.With("address", a.NetworkServer))
+		log, throttle := a.Log.With("address", a.NetworkServer), cmp.Or(a.thrift.toServer, semtech.NewThrottle())
+		a.resender = newResender(a.NetworkServer, uint64(a.Gateway), throttle, &a.counts.server, log)
+		a.relay = newRelay(ctx, relayConfig{server: semtech.ByName(a.NetworkServer), local: a.Forwarder, report: a.toCluster.put, resend: a.resender.offer,
+			forwarding: a.Triage.Learned.forwarding, throttle: throttle, counts: &a.counts}, log)
 		tasks.Go(func() error {
-			return toServer.serve(filepath.Join(a.SpoolDir, serverSpool), allow(serverQuarters), 0, a.thrift, nil, nil, networkServer(a.NetworkServer, uint64(a.Gateway), throttle, log), log)
+			a.resender.sendLeftover(ctx, filepath.Join(a.SpoolDir, leftoverSpool), log)
+			return nil
 		})
 	}
-	a.toCluster = inlet{make(chan heard, heardQueue), &a.counts.cluster}
 	tasks.Go(func() error {
-		return a.toCluster.serve(a.SpoolDir, forCluster, maxLive, a.thrift, a.Memory, a.Triage.Learned, a.Connect, a.Log)
+		acked := newRemembered(a.Memory, a.SpoolDir, a.Log) // before any node can ask for them
+		out, err := connectOutbox(a.SpoolDir, size, a.Connect, &a.counts.cluster, a.Log)
+		if err != nil {
+			return err
+		}
+		out.acked, out.learned, out.thrift, out.capacity.neverPassed = acked, a.Triage.Learned, a.thrift, &a.counts.server.turnedAway
+		return out.run(a.toCluster.queue)
 	})
 }
 
 // close follows the last take.
 func (a *agent) close() {
-	a.relay.close()
+	if a.relay != nil {
+		a.relay.close()
+		a.resender.close()
+	}
 	close(a.toCluster.queue)
 }
 
-// serve runs an outbox until the inlet's queue is closed.
-func (in inlet) serve(dir string, size allowance, liveRoom int, thrift thrift, memory *recall.Memory, learned *Learned, connect Connect, log *slog.Logger) error {
-	acked := newRemembered(memory, dir, log) // before any node can ask for them
-	out, err := connectOutbox(dir, size, liveRoom, connect, in.counts, log)
-	if err != nil {
-		return err
-	}
-	out.acked, out.learned, out.thrift = acked, learned, thrift
-	return out.run(in.queue)
-}
-
-func connectOutbox(dir string, size allowance, liveRoom int, connect Connect, counts *outboxCounters, log *slog.Logger) (_ *outbox, err error) {
-	out := newOutbox(func(now time.Time) (*spool.Spool, error) { return openSpool(dir, size.most, now, spool.ThisBoot()) }, liveRoom, counts, log)
+func connectOutbox(dir string, size allowance, connect Connect, counts *outboxCounters, log *slog.Logger) (_ *outbox, err error) {
+	out := newOutbox(func(now time.Time) (*spool.Spool, error) { return openSpool(dir, size.most, now, spool.ThisBoot()) }, maxLive, counts, log)
 	out.capacity.allowance = size
 	out.uplink, err = connect(out.answered)
 	return out, err
@@ -189,16 +182,35 @@ func (a *agent) push(d semtech.Datagram, came time.Time) {
 	a.counts.received.Add(uint64(len(push.Uplinks)))
 	a.counts.reported.Add(uint64(len(sorted.Reports)))
 	a.counts.passed.Add(uint64(len(sorted.Passed)))
-	a.counts.passedBytes.Add(bytesToResend(sorted.Passed))
 	a.counts.noise.Add(uint64(sorted.Noise))
-	if time.Since(came) >= semtech.LongestRoundTrip { // after a pause, or in a shared agent's queue; toResend says why no join may come late
+	if time.Since(came) >= semtech.LongestRoundTrip { // after a pause, or in a shared agent's queue; a late join could end a newer session
 		sorted.Passed, push.Unclassed = withoutJoins(sorted.Passed), withoutJoins(push.Unclassed)
 	}
-	a.relay.push(d, sorted.Passed, push.Stat)
-	a.relay.push(d, push.Unclassed, "") // apart, so that a strict server does not drop their neighbours
-	if len(sorted.Reports) > 0 || push.Position != nil {
-		a.toCluster.put(heard{reports: sorted.Reports, position: push.Position, at: came})
+	frames, reports := a.divide(sorted)
+	if len(reports) > 0 || push.Position != nil {
+		defer a.toCluster.put(heard{reports: reports, position: push.Position, at: came})
 	}
+	a.relay.push(d, frames, push.Stat, came)
+	frames, _ = a.divide(Sorted{Passed: push.Unclassed})
+	a.relay.push(d, frames, "", came) // apart, so that a strict server does not drop their neighbours
+}
+
+// divide gives the relay the reports of frames with a good CRC, and returns the others. With no relay, those frames are the forwarder's.
+func (a *agent) divide(sorted Sorted) (frames []passed, reports []*api.Report) {
+	reports = sorted.Reports
+	for _, u := range sorted.Passed {
+		f := passed{Uplink: u}
+		switch i := slices.Index(reports, u.Report); {
+		case i < 0 || u.Report.Crc != api.RadioCRC_RADIO_CRC_GOOD:
+		case a.relay == nil:
+			u.Report.SetRelay(api.Relay_RELAY_OWED)
+		default:
+			f.meter, f.reported = frame.Default().Layout(frame.Plain).Addr(u.Report.Frame), true
+			reports = slices.Delete(reports, i, i+1)
+		}
+		frames = append(frames, f)
+	}
+	return frames, reports
 }
 
 func (a *agent) countMalformed(cause error) {

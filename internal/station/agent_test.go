@@ -187,7 +187,8 @@ func TestEachFrameGoesItsWay(t *testing.T) {
 		r := start(t, Config{SpoolDir: t.TempDir(), NetworkServer: server.Address(), Triage: Triage{Prefixes: c.prefixes}})
 		r.Push(heardAs(join, 1), heardAs(ours, 1), heardAs(foreign, 1), heardAs(ours, -1), noise, fsk, heardAs(strong, 0), heardAs(otherLength, 0))
 
-		offers := r.await(t, len(c.reported))
+		offers := r.await(t, len(c.reported)) // those with a good CRC wait for the server's answer
+		slices.SortStableFunc(offers, func(a, b offer) int { return cmp.Compare(b.report.Relay(), a.report.Relay()) })
 		if !slices.EqualFunc(offers, c.reported, func(o offer, want []byte) bool { return bytes.Equal(o.report.Frame, want) }) {
 			t.Errorf("reported %v", offers)
 		}

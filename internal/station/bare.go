@@ -16,7 +16,7 @@ type Bare struct {
 
 // StartBare starts one, which the caller closes.
 func StartBare(dir string, spoolBytes int64, connect Connect, log *slog.Logger) (*Bare, error) {
-	out, err := connectOutbox(dir, allowance{most: spoolBytes}, maxLive, connect, new(outboxCounters), log)
+	out, err := connectOutbox(dir, allowance{most: spoolBytes}, connect, new(outboxCounters), log)
 	if err != nil {
 		return nil, err
 	}

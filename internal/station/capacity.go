@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -12,13 +13,13 @@ import (
 )
 
 const (
-	// mostSpoolBytes hold three days of the busiest station, beside the network server's share.
+	// mostSpoolBytes hold four days of the busiest station.
 	mostSpoolBytes = 4 << 30
 	// mostReserve is left for the gateway's own logs and upgrades, or on a small disk a quarter of its room.
 	mostReserve = 256 << 20
 )
 
-// spoolRoom is what a gateway's spools may take together, if no size is given.
+// spoolRoom is what a gateway's spool may take, if no size is given.
 func spoolRoom(free, used int64) int64 { return min(lessReserve(free+used), mostSpoolBytes) }
 
 func lessReserve(room int64) int64 { return room - min(room/4, mostReserve) }
@@ -27,25 +28,23 @@ func lessReserve(room int64) int64 { return room - min(room/4, mostReserve) }
 type allowance struct {
 	most    int64
 	measure func() (int64, error) // may be nil
-	// beside is for the gateway's other spool. That fills in the same outage, and the cluster is told of both as one.
-	beside *serverLoad
 }
 
-// allow gives a spool so many quarters of the agent's room.
-func (a *agent) allow(quarters int64) allowance {
+func (a *agent) allowance() allowance {
 	if a.SpoolBytes > 0 {
-		return allowance{most: a.SpoolBytes / 4 * quarters}
+		return allowance{most: a.SpoolBytes}
 	}
-	return allowance{most: mostSpoolBytes / 4 * quarters, measure: func() (int64, error) {
+	return allowance{most: mostSpoolBytes, measure: func() (int64, error) {
 		free, _, err := vfs.System.Space(a.SpoolDir)
-		return spoolRoom(int64(free), a.counts.onDisk()) / 4 * quarters, err
+		return spoolRoom(int64(free), a.counts.onDisk()), err
 	}}
 }
 
 // capacity keeps a spool within its allowance, and works out how long an outage it would hold.
 type capacity struct {
 	allowance
-	measuredAt time.Time
+	neverPassed *atomic.Uint64 // frames for the network server that the agent has given up, or nil
+	measuredAt  time.Time
 	// So many reports were heard in so many seconds. Both fade over a day, which evens out the day's peaks.
 	reports, seconds float64
 	heard, lost      uint64 // as last seen
@@ -55,7 +54,6 @@ type capacity struct {
 }
 
 const (
-	// The first measurement waits too, until the agent's other spool is open and its size is known.
 	measureEvery = time.Second
 	// rateKnownAfter keeps the first few frames from setting the rate.
 	rateKnownAfter = 30 * time.Second
@@ -73,9 +71,12 @@ func (c *capacity) update(s *spool.Spool, heard uint64, counts *outboxCounters, 
 	kept := math.Exp(-elapsed.Hours() / 24)
 	c.reports, c.seconds = c.reports*kept+float64(heard-c.heard), c.seconds*kept+elapsed.Seconds()
 	c.measuredAt, c.heard = now, heard
-	holds := c.beside.holds(kept, c.seconds)
+	holds := math.Inf(1)
 
-	state, reportBytes := &api.Spool{LostReports: counts.turnedAway.Load() + c.beside.lost()}, float64(spool.UsualReportBytes)
+	state, reportBytes := &api.Spool{LostReports: counts.turnedAway.Load()}, float64(spool.UsualReportBytes)
+	if c.neverPassed != nil {
+		state.LostReports += c.neverPassed.Load()
+	}
 	if s != nil {
 		if err = c.resize(s); errors.Is(err, errUndivided) {
 			return nil, nil

@@ -1,16 +1,13 @@
 package station
 
 import (
-	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"fernmoor.example/reweave/internal/station/semtech"
-	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 	"fernmoor.example/reweave/internal/station/spool"
 )
 
@@ -60,35 +57,12 @@ func TestTheClusterIsToldOfReportsThatDamageHasCost(t *testing.T) {
 	}
 }
 
-func TestTheHoursAreThoseOfTheSpoolThatFillsFirst(t *testing.T) {
-	const serverLimit, perSecond = 1 << 20, 50
-	b, counts := newBench(t, 3*serverLimit), new(counters)
-	b.capacity.beside = &serverLoad{counts: counts}
-	counts.server.spoolLimit.Store(serverLimit)
-	forServer, err := spool.Open(t.TempDir(), serverLimit, b.now)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer forServer.Close(b.now)
-	body, _ := json.Marshal(map[string]any{"rxpk": []semtechtest.Packet{confirmed(t, 1)}})
-	push, err := semtech.ParsePush(body)
-	var lasted uint32
-	for id := uint64(1); err == nil && forServer.GivenUp() == 0; lasted++ {
-		for range perSecond {
-			report := toResend(eui, push.Uplinks[0])
-			report.Id, id = id, id+1
-			binary.BigEndian.PutUint64(report.Frame[4:], id) // or they would be repeats
-			_, err = forServer.Append(report, b.now)
-			counts.passedBytes.Add(bytesToResend(push.Uplinks))
-		}
-		b.pass(t, time.Second, time.Second)
-	}
-	if told := b.link.spool.GetHoldsS(); told > lasted*21/20 || told < lasted*9/10 {
-		t.Errorf("the network server's spool lasted %d s, and the cluster is told %d", lasted, told)
-	}
-	counts.server.turnedAway.Add(7)
+func TestTheClusterIsToldOfFramesThatTheNetworkServerWillNeverGet(t *testing.T) {
+	b := newBench(t, 1<<20)
+	b.capacity.neverPassed = new(atomic.Uint64)
+	b.capacity.neverPassed.Add(7)
 	if b.pass(t, 2*measureEvery, time.Second); b.link.spool.LostReports != 7 {
-		t.Errorf("after that spool's loss it is told %v", b.link.spool)
+		t.Errorf("it is told %v", b.link.spool)
 	}
 }
 

@@ -8,22 +8,28 @@ import (
 
 // counters are totals since the agent started.
 type counters struct {
-	received        atomic.Uint64 // frames read
-	reported        atomic.Uint64
-	passed          atomic.Uint64
-	passedBytes     atomic.Uint64 // that those would take in the network server's spool
-	noise           atomic.Uint64
-	malformed       atomic.Uint64 // datagrams and rxpk objects
-	downlinks       atomic.Uint64
-	lateDownlinks   atomic.Uint64
-	cluster, server outboxCounters
+	received      atomic.Uint64 // frames read
+	reported      atomic.Uint64
+	passed        atomic.Uint64
+	handedOver    atomic.Uint64 // passed frames that were left to the forwarder
+	noise         atomic.Uint64
+	malformed     atomic.Uint64 // datagrams and rxpk objects
+	downlinks     atomic.Uint64
+	lateDownlinks atomic.Uint64
+	cluster       outboxCounters
+	server        resendCounters
+}
+
+type resendCounters struct {
+	acked, rejected, turnedAway atomic.Uint64 // as an outbox's
+	bytes                       atomic.Int64  // that wait
 }
 
 type outboxCounters struct {
 	acked      atomic.Uint64
 	rejected   atomic.Uint64 // for good
 	turnedAway atomic.Uint64 // lost, since the spool could not take them or has given them up
-	heardUnix  atomic.Int64  // when the packet forwarder last sent a datagram; only the cluster's outbox has it
+	heardUnix  atomic.Int64  // when the packet forwarder last sent a datagram
 	spoolLimit atomic.Int64
 	spoolBytes atomic.Int64 // at present
 	spoolClaim atomic.Int64 // as Spool.Claimed
@@ -34,11 +40,8 @@ type outboxCounters struct {
 	stuck      holdup       // the outbox takes nothing from its inlet
 }
 
-// spooled is the size of both spools.
-func (c *counters) spooled() int64 { return c.cluster.spoolBytes.Load() + c.server.spoolBytes.Load() }
-
 // onDisk is all that the gateway has there, which is part of its room as the free space is.
-func (c *counters) onDisk() int64 { return c.spooled() + c.cluster.shelfBytes.Load() }
+func (c *counters) onDisk() int64 { return c.cluster.spoolBytes.Load() + c.cluster.shelfBytes.Load() }
 
 // totals names them as the log does.
 func (c *counters) totals() []slog.Attr {
@@ -46,8 +49,8 @@ func (c *counters) totals() []slog.Attr {
 	return []slog.Attr{count("received", &c.received), count("reported", &c.reported), count("passed", &c.passed),
 		count("noise", &c.noise), count("malformed", &c.malformed), count("downlinks", &c.downlinks), count("late_downlinks", &c.lateDownlinks),
 		count("acked", &c.cluster.acked), count("rejected", &c.cluster.rejected), count("turned_away", &c.cluster.turnedAway),
-		count("passed_late", &c.server.acked), slog.Uint64("never_passed", c.server.turnedAway.Load()+c.server.rejected.Load()),
-		slog.Uint64("spool_bytes", uint64(c.spooled()))}
+		count("handed_over", &c.handedOver), count("passed_late", &c.server.acked), slog.Uint64("never_passed", c.server.turnedAway.Load()+c.server.rejected.Load()),
+		slog.Uint64("spool_bytes", uint64(c.cluster.spoolBytes.Load()))}
 }
 
 // logTotals gives the sums over some gateways.

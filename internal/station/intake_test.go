@@ -139,7 +139,7 @@ func TestAFrameFromTheQueueKeepsItsTimeAndAnOldJoinIsNotRelayed(t *testing.T) {
 	r.complete(&config)
 	a, tasks := newAgent(config), new(errgroup.Group)
 	ctx, cancel := context.WithCancel(t.Context())
-	a.start(ctx, tasks, a.allow)
+	a.start(ctx, tasks, a.allowance())
 	defer func() {
 		cancel()
 		a.close()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 )
 
@@ -22,6 +23,7 @@ const lengthsFile = "lengths1"
 // Learned is what the cluster has told the agent, in this run or an earlier one. The zero value is ready for Cluster.
 type Learned struct {
 	told   atomic.Pointer[func() frame.Lengths]
+	stands atomic.Pointer[func() (api.Forwarding, bool)]
 	stored atomic.Pointer[frame.Lengths]
 	// Only the holder of the spool uses these.
 	dir     string
@@ -41,6 +43,14 @@ func (l *Learned) lengths() (told frame.Lengths) {
 		return *stored
 	}
 	return told
+}
+
+// forwarding is as client.Station.Forwarding.
+func (l *Learned) forwarding() (_ api.Forwarding, fresh bool) {
+	if l == nil || l.stands.Load() == nil {
+		return api.Forwarding_FORWARDING_NONE, false
+	}
+	return (*l.stands.Load())()
 }
 
 // awaited reports whether the meters' frames may have any length, for all that the agent knows.

@@ -40,13 +40,18 @@ func (c *counters) register(registry prometheus.Registerer) {
 	for outcome, n := range map[string]*atomic.Uint64{"reported": &c.reported, "passed": &c.passed, "noise": &c.noise, "malformed": &c.malformed} {
 		count("reweave_agent_frames_total", "Frames from the packet forwarder.", prometheus.Labels{"outcome": outcome}, n)
 	}
-	for to, out := range map[string]*outboxCounters{"cluster": &c.cluster, "network_server": &c.server} {
-		for outcome, n := range map[string]*atomic.Uint64{"acked": &out.acked, "rejected": &out.rejected, "turned_away": &out.turnedAway} {
+	for to, outcomes := range map[string]map[string]*atomic.Uint64{
+		"cluster":        {"acked": &c.cluster.acked, "rejected": &c.cluster.rejected, "turned_away": &c.cluster.turnedAway},
+		"network_server": {"acked": &c.server.acked, "rejected": &c.server.rejected, "turned_away": &c.server.turnedAway, "handed_over": &c.handedOver},
+	} {
+		for outcome, n := range outcomes {
 			count("reweave_agent_reports_total", "Reports that the agent is done with. Those turned away are lost.", prometheus.Labels{"to": to, "outcome": outcome}, n)
 		}
-		gauge("reweave_agent_spool_bytes", "Size of the spool.", prometheus.Labels{"to": to}, &out.spoolBytes)
-		gauge("reweave_agent_spool_limit_bytes", "Size at which the spool is full.", prometheus.Labels{"to": to}, &out.spoolLimit)
 	}
+	for to, n := range map[string]*atomic.Int64{"cluster": &c.cluster.spoolBytes, "network_server": &c.server.bytes} {
+		gauge("reweave_agent_spool_bytes", "Size of the spool, or of the frames that wait in memory for the network server.", prometheus.Labels{"to": to}, n)
+	}
+	gauge("reweave_agent_spool_limit_bytes", "Size at which the spool is full.", prometheus.Labels{"to": "cluster"}, &c.cluster.spoolLimit)
 	count("reweave_agent_downlinks_total", "Downlinks passed to the packet forwarder.", nil, &c.downlinks)
 	count("reweave_agent_late_downlinks_total", "Downlinks that the packet forwarder refused because they had missed their time.", nil, &c.lateDownlinks)
 	gauge("reweave_agent_last_datagram_timestamp_seconds", "When the packet forwarder last sent anything, or 0.", nil, &c.cluster.heardUnix)
@@ -61,7 +66,7 @@ func problemOf(all ...*counters) (err error) {
 	if slices.ContainsFunc(all, func(c *counters) bool { return c.cluster.stalled.Load() }) {
 		err = errors.New("reports wait in the spool for the cluster")
 	}
-	if slices.ContainsFunc(all, func(c *counters) bool { return c.cluster.noSpool.Load() || c.server.noSpool.Load() }) {
+	if slices.ContainsFunc(all, func(c *counters) bool { return c.cluster.noSpool.Load() }) {
 		err = errors.Join(err, errors.New("the spool cannot be opened, or written"))
 	}
 	if !slices.ContainsFunc(all, func(c *counters) bool { return !c.cluster.forwarderIsSilent(time.Now()) }) {

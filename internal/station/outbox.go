@@ -68,7 +68,7 @@ type Connect func(answered func(ids []uint64, answer Answer)) (Uplink, error)
 type outbox struct {
 	thrift
 	uplink                 Uplink
-	liveRoom               int                  // with none, every report goes as backlog, in order
+	liveRoom               int
 	sleptSoFar             func() time.Duration // in all the gateway's suspends
 	counts                 *outboxCounters
 	log                    *slog.Logger

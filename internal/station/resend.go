@@ -1,122 +1,124 @@
 package station
 
 import (
-	"errors"
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/station/semtech"
-	"fernmoor.example/reweave/internal/station/spool"
 )
 
-// The agent acknowledges each PUSH_DATA itself, so a gateway's own store and
-// forward never sees an outage. The agent does that job instead: what the network
-// server leaves unacknowledged goes through a second outbox. Each report there
-// holds, as its frame, a PUSH_DATA header and one rxpk as the forwarder wrote it.
+// A frame that the network server has missed is the forwarder's to send. The agent tries again only those that no forwarder
+// will get: the cluster is told nothing of them, or has no forwarder. It keeps few, and only in memory.
 
-// serverPatience is how long the network server has to acknowledge, unless it has been slow.
-const serverPatience = 2 * time.Second
-
-// toResend gives nil for a frame that must not come late. A server would take an
-// old join for a new one, and end the session that the meter has made since.
-func toResend(gateway uint64, u semtech.Uplink) *api.Report {
-	stored := semtech.Datagram{Version: semtech.Version, Gateway: gateway, JSON: []byte(u.RXPK)}.Bytes()
-	if isJoin(u.Report.Frame) || len(stored) > spool.MaxFrameBytes {
-		return nil
-	}
-	return &api.Report{Frame: stored}
-}
+// maxResent frames take a quarter of a megabyte.
+const maxResent = 1024
 
 func withoutJoins(uplinks []semtech.Uplink) []semtech.Uplink {
 	return slices.DeleteFunc(uplinks, func(u semtech.Uplink) bool { return isJoin(u.Report.Frame) })
 }
 
-// resender is the Uplink of that outbox, which withdraws nothing.
+// resender tries frames until the server takes or refuses them.
 type resender struct {
-	*semtech.Pusher
-	answered func(ids []uint64, answer Answer)
-	latest   map[frame.DevAddr]*resent // of each meter. The outbox's mu guards it
+	pusher *semtech.Pusher
+	counts *resendCounters
+
+	mu      sync.Mutex
+	waiting int
+	latest  map[frame.DevAddr]*resent // of each meter
 }
 
-// networkServer takes the relay's throttle, which a shared agent's gateways have in common.
-func networkServer(address string, gateway uint64, throttle *semtech.Throttle, log *slog.Logger) Connect {
-	return func(answered func([]uint64, Answer)) (Uplink, error) {
-		return resender{semtech.NewPusher(semtech.PusherConfig{Address: address, ResendAfter: serverPatience, ProbeAs: gateway,
-			GatewayRate: semtech.SpooledRate, Throttle: throttle, Log: log}), answered, map[frame.DevAddr]*resent{}}, nil
-	}
+// newResender takes the relay's throttle, which a shared agent's gateways have in common.
+func newResender(address string, gateway uint64, throttle *semtech.Throttle, counts *resendCounters, log *slog.Logger) *resender {
+	return &resender{counts: counts, latest: map[frame.DevAddr]*resent{}, pusher: semtech.NewPusher(semtech.PusherConfig{
+		Address: address, ResendAfter: 2 * serverPatience, ProbeAs: gateway, GatewayRate: semtech.SpooledRate, Throttle: throttle, Log: log})}
 }
 
-var errServerSilent = errors.New("the network server does not answer")
+// offer counts the frame as lost if there is no room.
+func (r *resender) offer(gateway uint64, rxpk string) {
+	r.mu.Lock()
+	full := r.waiting >= maxResent
+	r.mu.Unlock()
+	if full {
+		r.counts.turnedAway.Add(1)
+		return
+	}
+	r.push(gateway, rxpk, false)
+}
 
-// Offer waits for a sign of life, lest a server whose answers are being lost
-// get each frame again and again.
-func (r resender) Offer(report *api.Report, _ time.Time) error {
-	if !r.AnsweredSince(time.Now().Add(-r.Patience())) {
-		r.Probe()
-		return errServerSilent
+// push takes a frame whether or not there is room. One that is stored elsewhere is not lost at close.
+func (r *resender) push(gateway uint64, rxpk string, stored bool) *resent {
+	f := &resent{by: r, rxpk: rxpk, stored: stored}
+	r.counts.bytes.Add(int64(len(rxpk)))
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !stored {
+		r.waiting++
 	}
-	d, err := semtech.Parse(report.Frame)
-	if err != nil {
-		return errors.Join(client.ErrMalformed, err)
-	}
-	f := &resent{rxpk: string(d.JSON), answered: func(answer Answer) { r.answered([]uint64{report.Id}, answer) }}
-	if len(r.latest) >= 2*maxBacklog {
+	if len(r.latest) >= 2*maxResent {
 		maps.DeleteFunc(r.latest, func(_ frame.DevAddr, last *resent) bool { return last.hasMadeWay(time.Now()) })
 	}
-	if sender, known := semtech.SenderOf(f.rxpk); known {
+	if sender, known := semtech.SenderOf(rxpk); known {
 		f.ahead, r.latest[sender] = r.latest[sender], f
 	}
-	r.Push(d.Gateway, semtech.Backlog, f)
-	return nil
+	r.pusher.Push(gateway, semtech.Backlog, f)
+	return f
 }
 
-// OfferUncertain is no different, since the server is told no time but the gateway's own.
-func (r resender) OfferUncertain(report *api.Report, guess time.Time) error {
-	return r.Offer(report, guess)
+func (r *resender) close() {
+	r.pusher.Close()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.counts.turnedAway.Add(uint64(r.waiting))
 }
 
-func (resender) Withdraw(uint64) bool         { return false }
-func (resender) SetPosition(*api.Position)    {}
-func (resender) NoteLateAnswer(frame.DevAddr) {}
-func (resender) SetSpool(*api.Spool)          {}
-func (resender) SetBacklog(client.Backlog)    {}
-func (resender) Turn() (time.Time, bool)      { return time.Time{}, false }
-
-// resent is a semtech.Outbound that is tried until the server takes or refuses it. A server drops a frame that
-// its meter's next one has overtaken, so each waits until the server has handled its meter's last.
+// resent is a semtech.Outbound. A server drops a frame that its meter's next one
+// has overtaken, so each waits until the server has handled its meter's last.
 type resent struct {
+	by        *resender
 	rxpk      string
-	answered  func(Answer)
+	stored    bool
 	ahead     *resent // the pusher's goroutine owns it
 	handledAt atomic.Pointer[time.Time]
 }
+
+func (f *resent) isDone() bool { return f.handledAt.Load() != nil }
 
 func (f *resent) hasMadeWay(now time.Time) bool {
 	at := f.handledAt.Load()
 	return at != nil && !now.Before(*at)
 }
 
+// Ready also waits for a sign of life, lest a server whose answers are being lost get each frame again and again.
 func (f *resent) Ready(now time.Time) bool {
+	if pusher := f.by.pusher; !pusher.AnsweredSince(now.Add(-pusher.Patience())) {
+		pusher.Probe()
+		return false
+	}
 	if f.ahead != nil && f.ahead.hasMadeWay(now) {
 		f.ahead = nil
 	}
 	return f.ahead == nil
 }
 
-func (f *resent) end(answer Answer) {
+func (f *resent) end(outcome *atomic.Uint64) {
+	outcome.Add(1)
+	f.by.counts.bytes.Add(-int64(len(f.rxpk)))
 	f.handledAt.Store(new(time.Now().Add(semtech.MeterSpacing)))
-	f.answered(answer)
+	f.by.mu.Lock()
+	defer f.by.mu.Unlock()
+	if !f.stored {
+		f.by.waiting--
+	}
 }
 
 func (f *resent) RXPK() string        { return f.rxpk }
-func (f *resent) Acked()              { f.end(Acked) }
-func (f *resent) Refused()            { f.end(Rejected) }
+func (f *resent) Acked()              { f.end(&f.by.counts.acked) }
+func (f *resent) Refused()            { f.end(&f.by.counts.rejected) }
 func (*resent) Wanted(time.Time) bool { return true }
 func (*resent) Sent(time.Time)        {}
 func (*resent) Ignored()              {}

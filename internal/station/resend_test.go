@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"encoding/json"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -15,55 +17,59 @@ import (
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/station/semtech"
 	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
+	"fernmoor.example/reweave/internal/station/spool"
 )
 
-func TestFramesOfAnOutageReachTheNetworkServerLater(t *testing.T) {
-	const frames = 60
-	for name, restart := range map[string]bool{"one run": false, "across a restart": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			server := semtechtest.NewNetworkServer(t)
-			config := Config{SpoolDir: t.TempDir(), NetworkServer: server.Address()}
-			r, plain := start(t, config), onAir(t, frame.Plain, 0x26000001)
-			server.SetDeaf(true)
-			r.Push(heardAs(make([]byte, 23), 1)) // a join, which would do harm later
-			for tmst := range uint32(frames) {
-				r.Push(semtechtest.Heard(plain, 1, tmst, 868.1))
-				await.Until(t, "the outage to swallow it", func() bool { return server.Record().Unheard > int(tmst)+1 })
+func wantFrames(t *testing.T, server *semtechtest.NetworkServer, data []byte, frames int) {
+	got := map[uint32]bool{}
+	await.Until(t, "every frame", func() bool {
+		for _, u := range server.Record().Uplinks {
+			if got[u.Tmst] = true; u.Gateway != eui || !bytes.Equal(u.Data, data) {
+				t.Fatalf("got %+v", u)
 			}
-			if restart {
-				r.stop()
-				start(t, config)
-			}
-			server.SetDeaf(false)
-			got := map[uint32]bool{}
-			await.Until(t, "every frame", func() bool {
-				for _, u := range server.Record().Uplinks {
-					got[u.Tmst] = true
-					if u.Gateway != eui || !bytes.Equal(u.Data, plain) {
-						t.Fatalf("got %+v", u)
-					}
-				}
-				return len(got) == frames
-			})
-		})
-	}
+		}
+		return len(got) == frames
+	})
 }
 
-func TestAcknowledgedFramesAreNotKept(t *testing.T) {
+func TestWithNoForwarderTheFramesOfAShortOutageReachTheNetworkServerLater(t *testing.T) {
+	t.Parallel()
+	const frames = 60
 	server := semtechtest.NewNetworkServer(t)
-	out := inlet{make(chan heard, 1), new(outboxCounters)}
-	r := newRelay(t.Context(), semtech.ByName(server.Address()), nil, out, nil, new(counters), slog.New(slog.DiscardHandler))
-	r.push(semtech.Datagram{Version: semtech.Version}, []semtech.Uplink{{Report: &api.Report{Frame: []byte{0x40}}, RXPK: `{"stat":1,"data":"QA=="}`}}, "")
-	await.Until(t, "the acknowledgement", func() bool {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		return len(r.pushes) == 0
-	})
-	r.close()
-	if len(out.queue) > 0 {
-		t.Error("the frame would be sent again")
+	r, plain := start(t, Config{SpoolDir: t.TempDir(), NetworkServer: server.Address()}), onAir(t, frame.Plain, 0x26000001)
+	server.SetDeaf(true)
+	r.Push(heardAs(make([]byte, 23), 1)) // a join, which would do harm later
+	for tmst := range uint32(frames) {
+		r.Push(semtechtest.Heard(plain, 1, tmst, 868.1))
+		await.Until(t, "the outage to swallow it", func() bool { return server.Record().Unheard > int(tmst)+1 })
 	}
+	server.SetDeaf(false)
+	wantFrames(t, server, plain, frames)
+}
+
+func TestAnEarlierAgentsSpoolForTheNetworkServerIsSentAndRemoved(t *testing.T) {
+	t.Parallel()
+	const frames = 40
+	config, server, then := Config{SpoolDir: t.TempDir()}, semtechtest.NewNetworkServer(t), time.Now().Add(-time.Minute)
+	leftover, plain := filepath.Join(config.SpoolDir, leftoverSpool), onAir(t, frame.Plain, 0x26000001)
+	s, err := spool.Open(leftover, 1<<20, then)
+	for tmst := uint32(0); tmst < frames && err == nil; tmst++ {
+		rxpk, _ := json.Marshal(semtechtest.Heard(plain, 1, tmst, 868.1))
+		_, err = s.Append(&api.Report{Id: uint64(tmst + 1), Frame: semtech.Datagram{Version: semtech.Version, Gateway: eui, JSON: rxpk}.Bytes()}, then)
+	}
+	if err != nil || s.Close(then) != nil {
+		t.Fatal(err)
+	}
+	config.NetworkServer = server.Address()
+	server.SetDeaf(true)
+	r := start(t, config)
+	await.Until(t, "a try", func() bool { return server.Record().Unheard > 0 })
+	requireLogged(t, r.stop(), "never_passed=0 ")
+
+	server.SetDeaf(false)
+	start(t, config)
+	wantFrames(t, server, plain, frames)
+	await.Until(t, "its removal", func() bool { _, err := os.Stat(leftover); return os.IsNotExist(err) })
 }
 
 func TestStandardFramesPassWithNoRadioCRC(t *testing.T) {
@@ -84,25 +90,18 @@ func TestStandardFramesPassWithNoRadioCRC(t *testing.T) {
 	}
 }
 
-// offerSpooled gives a new uplink to a server some meters' frames, each with its place as its tmst. It returns how many have been acknowledged so far.
-func offerSpooled(t *testing.T, server *semtechtest.NetworkServer, throttle *semtech.Throttle, senders ...frame.DevAddr) (acked *atomic.Int32) {
-	acked = new(atomic.Int32)
-	uplink, _ := networkServer(server.Address(), eui, cmp.Or(throttle, semtech.NewThrottle()), slog.New(slog.DiscardHandler))(func(ids []uint64, answer Answer) {
-		if answer == Acked {
-			acked.Add(int32(len(ids)))
-		}
-	})
-	t.Cleanup(uplink.Close)
+// offerAgain gives a new resender some meters' frames, each with its place as its tmst. It returns how many have been acknowledged so far.
+func offerAgain(t *testing.T, server *semtechtest.NetworkServer, throttle *semtech.Throttle, senders ...frame.DevAddr) (acked *atomic.Uint64) {
+	r := newResender(server.Address(), eui, cmp.Or(throttle, semtech.NewThrottle()), new(resendCounters), slog.New(slog.DiscardHandler))
+	t.Cleanup(r.close)
 	for i, addr := range senders {
-		data := onAir(t, frame.Plain, addr)
-		rxpk, _ := json.Marshal(semtechtest.Heard(data, 1, uint32(i), 868.1))
-		report := toResend(eui, semtech.Uplink{Report: &api.Report{Frame: data}, RXPK: string(rxpk)})
-		await.Until(t, "a sign of life", func() bool { return uplink.Offer(report, time.Time{}) == nil })
+		rxpk, _ := json.Marshal(semtechtest.Heard(onAir(t, frame.Plain, addr), 1, uint32(i), 868.1))
+		r.offer(eui, string(rxpk))
 	}
-	return acked
+	return &r.counts.acked
 }
 
-func TestTheSpoolGoesAtAPaceThatTheThingsStackTakes(t *testing.T) {
+func TestResentFramesGoAtAPaceThatTheThingsStackTakes(t *testing.T) {
 	t.Parallel()
 	const frames = 200
 	var senders []frame.DevAddr
@@ -110,29 +109,28 @@ func TestTheSpoolGoesAtAPaceThatTheThingsStackTakes(t *testing.T) {
 		senders = append(senders, addr)
 	}
 	began := time.Now()
-	acked := offerSpooled(t, semtechtest.NewNetworkServer(t), nil, senders...)
+	acked := offerAgain(t, semtechtest.NewNetworkServer(t), nil, senders...)
 	await.Until(t, "every frame", func() bool { return acked.Load() == frames })
 	if took := time.Since(began); took < (frames-2)*time.Second/semtech.SpooledRate {
 		t.Errorf("it took only %v", took)
 	}
 }
 
-func TestASpooledFrameDoesNotOvertakeItsMetersLast(t *testing.T) {
+func TestAResentFrameDoesNotOvertakeItsMetersLast(t *testing.T) {
 	t.Parallel()
-	first, second := &resent{answered: func(Answer) {}}, new(resent)
-	second.ahead = first
-	if second.Ready(time.Now().Add(time.Hour)) {
-		t.Error("it goes before the last is answered")
+	first := &resent{by: &resender{counts: new(resendCounters)}}
+	if first.hasMadeWay(time.Now().Add(time.Hour)) {
+		t.Error("the next goes before it is answered")
 	}
 	before := time.Now()
 	first.Acked()
-	if second.Ready(before.Add(semtech.MeterSpacing-1)) || !second.Ready(time.Now().Add(semtech.MeterSpacing)) {
-		t.Error("it does not go once the server has had its time")
+	if first.hasMadeWay(before.Add(semtech.MeterSpacing-1)) || !first.hasMadeWay(time.Now().Add(semtech.MeterSpacing)) {
+		t.Error("the next does not go once the server has had its time")
 	}
 
 	server := semtechtest.NewNetworkServer(t)
 	server.SetDelay(200 * time.Millisecond)
-	acked := offerSpooled(t, server, nil, 1, 1)
+	acked := offerAgain(t, server, nil, 1, 1)
 	await.Until(t, "the second frame", func() bool {
 		return slices.ContainsFunc(server.Record().Uplinks, func(u semtechtest.Uplink) bool { return u.Tmst == 1 })
 	})
@@ -146,7 +144,7 @@ func TestASharedAgentsGatewaysBeginSlowlyTogether(t *testing.T) {
 	const gateways = 20
 	server, throttle, began := semtechtest.NewNetworkServer(t), sharedThrift(nil).toServer, time.Now()
 	for range gateways {
-		offerSpooled(t, server, throttle, 1)
+		offerAgain(t, server, throttle, 1)
 	}
 	await.Until(t, "every frame", func() bool { return len(server.Record().Uplinks) >= gateways })
 	if took := time.Since(began); took < time.Second { // whereas each would send its first at once

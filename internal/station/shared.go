@@ -89,7 +89,7 @@ func (r refusal) note(log *slog.Logger, message string, args ...any) {
 func newShared(config SharedConfig) *shared {
 	s := &shared{SharedConfig: config, spooled: spooledGateways, registry: prometheus.NewRegistry(), badList: newComplaint(), noRoom: newComplaint()}
 	s.members.Store(&map[frame.EUI64]member{})
-	s.room.dir, s.room.fixed, s.room.relays = s.SpoolDir, s.SpoolBytes, s.NetworkServer != ""
+	s.room.dir, s.room.fixed = s.SpoolDir, s.SpoolBytes
 	refused := promauto.With(s.registry).NewCounterVec(prometheus.CounterOpts{
 		Name: "reweave_agent_refused_datagrams_total", Help: "Datagrams that a shared agent has dropped unanswered.",
 	}, []string{"reason"})
@@ -163,7 +163,7 @@ func spooledGateways(spoolDir string) (gateways []frame.EUI64) {
 	dirs, _ := os.ReadDir(filepath.Join(spoolDir, gatewaysDir)) // each listed gateway complains of such a disk
 	for _, d := range dirs {
 		dir := filepath.Join(spoolDir, gatewaysDir, d.Name())
-		if eui, err := frame.ParseEUI64(d.Name()); err == nil && (spool.HasSegments(dir) || spool.HasSegments(filepath.Join(dir, serverSpool)) || mayBeRecalled(dir)) {
+		if eui, err := frame.ParseEUI64(d.Name()); err == nil && (spool.HasSegments(dir) || spool.HasSegments(filepath.Join(dir, leftoverSpool)) || mayBeRecalled(dir)) {
 			gateways = append(gateways, eui)
 		}
 	}
@@ -252,7 +252,7 @@ func (s *shared) bind(ctx context.Context, list GatewayList) (started, changed i
 	}
 	var starting sync.WaitGroup // each looks the network server up
 	for a, share := range fresh {
-		starting.Go(func() { a.start(ctx, s.tasks, share.allow) })
+		starting.Go(func() { a.start(ctx, s.tasks, share.allowance()) })
 	}
 	starting.Wait()
 	s.members.Store(&members)

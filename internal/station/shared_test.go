@@ -270,8 +270,8 @@ func TestAFloodTakesNoOtherGatewaysRoom(t *testing.T) {
 	}
 	// The flood has filled its share, and moves to another gateway.
 	r.shares[0].counts.cluster.spoolBytes.Store(r.shares[0].bytes.Load())
-	if divide(0, 1e12, 0); r.shares[0].counts.spooled()+r.shares[1].bytes.Load() > room {
-		t.Errorf("two floods may take %d and %d", r.shares[0].counts.spooled(), r.shares[1].bytes.Load())
+	if divide(0, 1e12, 0); r.shares[0].counts.cluster.spoolBytes.Load()+r.shares[1].bytes.Load() > room {
+		t.Errorf("two floods may take %d and %d", r.shares[0].counts.cluster.spoolBytes.Load(), r.shares[1].bytes.Load())
 	}
 }
 

@@ -21,7 +21,6 @@ import (
 type sharedRoom struct {
 	dir       string
 	fixed     int64 // or 0 to go by the free space
-	relays    bool  // so each gateway has a spool for the network server too
 	last      int64
 	dividedAt time.Time
 	// The overflow may take a quarter of the room, as far as that is free. It keeps overflowed up to date.
@@ -33,18 +32,12 @@ type sharedRoom struct {
 
 // share is one gateway's.
 type share struct {
-	counts  *counters
-	most    int64
-	portion // of its spool for the cluster
-	server  portion
-	frames  uint64  // as last seen
-	weight  float64 // of frames, fading over a day
-}
-
-// portion is one spool's.
-type portion struct {
-	bytes atomic.Int64
-	known atomic.Bool // bytes takes into account what an earlier run left
+	counts *counters
+	most   int64
+	bytes  atomic.Int64
+	known  atomic.Bool // bytes takes into account what an earlier run left
+	frames uint64      // as last seen
+	weight float64     // of frames, fading over a day
 }
 
 var errUndivided = errors.New("the room has yet to be divided")
@@ -57,16 +50,12 @@ func (r *sharedRoom) add(counts *counters) *share {
 	return s
 }
 
-func (s *share) allow(quarters int64) allowance {
-	p := &s.portion
-	if quarters == serverQuarters {
-		p = &s.server
-	}
-	return allowance{most: s.most / 4 * quarters, measure: func() (int64, error) {
-		if !p.known.Load() {
+func (s *share) allowance() allowance {
+	return allowance{most: s.most, measure: func() (int64, error) {
+		if !s.known.Load() {
 			return 0, errUndivided
 		}
-		return p.bytes.Load(), nil
+		return s.bytes.Load(), nil
 	}}
 }
 
@@ -77,7 +66,7 @@ func (r *sharedRoom) divide(now time.Time) error {
 	r.mu.Unlock()
 	kept, used := math.Exp(-now.Sub(cmp.Or(r.dividedAt, now)).Hours()/24), int64(0)
 	for _, s := range shares {
-		frames := s.counts.reported.Load() + s.counts.passed.Load()
+		frames := s.counts.reported.Load()
 		s.weight, s.frames = s.weight*kept+float64(frames-s.frames), frames
 		used += s.counts.onDisk()
 	}
@@ -85,17 +74,12 @@ func (r *sharedRoom) divide(now time.Time) error {
 	overflowed := r.overflowed.Load()
 	room, err := r.measure(used+overflowed, len(shares))
 	r.overflowLimit.Store(min(room/4, overflowed+max(room-used-overflowed, 0)/2))
-	room = max(room-overflowed, 0)
-	if r.relays {
-		apportion(room/4*serverQuarters, shares, func(s *share) (*portion, *outboxCounters) { return &s.server, &s.counts.server })
-		room -= room / 4 * serverQuarters
-	}
-	apportion(room, shares, func(s *share) (*portion, *outboxCounters) { return &s.portion, &s.counts.cluster })
+	apportion(max(room-overflowed, 0), shares)
 	return err
 }
 
-// apportion divides some room among the gateways' spools of one kind.
-func apportion(room int64, shares []*share, of func(*share) (*portion, *outboxCounters)) {
+// apportion divides some room among the gateways' spools.
+func apportion(room int64, shares []*share) {
 	type claim struct {
 		opened      bool
 		has, earned int64 // earned is what its traffic adds to that, or to its equal part
@@ -104,7 +88,7 @@ func apportion(room int64, shares []*share, of func(*share) (*portion, *outboxCo
 	claims, equal := make([]claim, len(shares)), room/2/int64(max(len(shares), 1))
 	spare, free, weights, earned := room, room, 0.0, int64(0)
 	for i, s := range shares {
-		_, counts := of(s)
+		counts := &s.counts.cluster
 		c := claim{opened: counts.opened.Load()} // first, since it is set last
 		c.has = max(counts.spoolBytes.Load(), counts.spoolClaim.Load())
 		// What a spool holds shows how busy its gateway was before this run.
@@ -120,10 +104,9 @@ func apportion(room int64, shares []*share, of func(*share) (*portion, *outboxCo
 	granted := min(earned, max(spare, 0))
 	for i, c := range claims {
 		more := float64(granted)*float64(c.earned)/float64(max(earned, 1)) + float64(max(spare-granted, 0))*c.weight/weights
-		p, _ := of(shares[i])
 		// After the room has shrunk, even the equal parts may not be there.
-		p.bytes.Store(min(max(c.has, equal)+int64(more), c.has+max(free, 0)))
-		p.known.Store(c.opened)
+		shares[i].bytes.Store(min(max(c.has, equal)+int64(more), c.has+max(free, 0)))
+		shares[i].known.Store(c.opened)
 	}
 }
 

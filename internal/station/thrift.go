@@ -17,7 +17,7 @@ type thrift struct {
 	isBehind func() bool
 	// An outage gives all outboxes the same work at once. These keep that from crowding out the reading of the socket.
 	tidyTurns, syncTurns turns
-	// toServer is for the spooled frames of all gateways, which meet in one socket's buffer at the network server.
+	// toServer is for the resent frames of all gateways, which meet in one socket's buffer at the network server.
 	toServer *semtech.Throttle
 }
 

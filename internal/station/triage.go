@@ -33,10 +33,8 @@ func (p Prefix) contains(addr frame.DevAddr) bool { return (addr^p.addr)>>(32-p.
 
 // Triage decides where each received frame goes.
 //
-// A frame with a good radio CRC always passes to the network server, as it did
-// before the agent was there. The forwarder relies on that, and sends only the
-// other frames on, so that the server sees each once. A frame with no radio CRC
-// passes if it may be standard LoRaWAN.
+// A frame with a good radio CRC is always for the network server, as it was before
+// the agent was there. So is one with no radio CRC, if it may be standard LoRaWAN.
 type Triage struct {
 	// Lengths are those of the meters' readings, until Learned has the cluster's.
 	Lengths frame.Lengths

@@ -44,6 +44,7 @@ func ClusterFor(gateway frame.EUI64, credential *client.Credential, servers []st
 			station, err := client.NewStation(credential, options)
 			if err == nil {
 				learned.told.Store(new(station.Lengths))
+				learned.stands.Store(new(station.Forwarding))
 			}
 			return station, err
 		}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -28,6 +29,14 @@ const (
 type attendance struct {
 	mu     sync.Mutex
 	byName map[string][]*attendee
+	// forwarding is read for every receipt, so it is worked out when a forwarder speaks or leaves.
+	forwarding atomic.Pointer[standing]
+}
+
+// standing is the highest api.Forwarding of those that were present, as of some time.
+type standing struct {
+	api.Forwarding
+	at time.Duration
 }
 
 // attendee is one stream.
@@ -44,6 +53,7 @@ func (s *Server) Attend(stream api.Feed_AttendServer) error {
 	}
 	defer release()
 	caller := new(attendee)
+	defer s.reviewForwarding()
 	defer s.attendance.leave(caller)
 	for {
 		said, err := stream.Recv()
@@ -58,6 +68,9 @@ func (s *Server) Attend(stream api.Feed_AttendServer) error {
 		others, err := s.attendance.hear(caller, said, s.now())
 		if err != nil {
 			return err
+		}
+		if said.Forwarding != api.Forwarding_FORWARDING_NONE || s.Forwarding() != api.Forwarding_FORWARDING_NONE {
+			s.reviewForwarding()
 		}
 		if err := stream.Send(&api.Forwarders{Others: others}); err != nil {
 			return err
@@ -123,4 +136,28 @@ func (s *Server) Forwarders() (all []*api.Forwarder) {
 	}
 	slices.SortFunc(all, func(a, b *api.Forwarder) int { return cmp.Compare(a.Id, b.Id) })
 	return all
+}
+
+// Forwarding returns how the forwarders to a network server stand.
+func (s *Server) Forwarding() api.Forwarding {
+	if last := s.attendance.forwarding.Load(); last != nil && s.now()-last.at < absentAfter {
+		return last.Forwarding
+	}
+	return api.Forwarding_FORWARDING_NONE
+}
+
+func (s *Server) reviewForwarding() {
+	a := &s.attendance
+	a.mu.Lock()
+	before, now := s.Forwarding(), &standing{at: s.now()}
+	for name := range a.byName {
+		for _, f := range a.present(name, now.at) {
+			now.Forwarding = max(now.Forwarding, f.Forwarding)
+		}
+	}
+	a.forwarding.Store(now)
+	a.mu.Unlock()
+	if now.Forwarding != before && s.cfg.ForwardingChanged != nil {
+		s.cfg.ForwardingChanged()
+	}
 }

@@ -41,6 +41,8 @@ type Config struct {
 	TypesOf func(context.Context, []record.Origin) ([]string, error)
 	// NewTicket reads the clock of each node that answers.
 	NewTicket func(context.Context) *control.Ticket
+	// ForwardingChanged, if set, is called when a forwarder has changed what Server.Forwarding returns.
+	ForwardingChanged func()
 	// CheckShard returns a gRPC status unless this node knows of a shard. By default it checks nothing.
 	CheckShard func(ctx context.Context, shard uint32) error
 }

@@ -57,6 +57,8 @@ type Config struct {
 	NextPulse func() (in, period time.Duration)
 	// LateAnswers, if set, gets a station's api.ReportBatch.LateAnswers, and must copy them.
 	LateAnswers func(station uint64, addresses []uint32)
+	// Forwarding, if set, is what receipts tell of the forwarders to a network server.
+	Forwarding func() api.Forwarding
 	// Acked and Refused feed the metrics.
 	Acked   func(wait time.Duration)
 	Refused func(reason api.RefusalReason, reports int)

@@ -56,10 +56,13 @@ type stream struct {
 	// forwarderSilent is as this stream has last told, so it ends with the agent that said it.
 	forwarderSilent atomic.Bool
 
-	mu       sync.Mutex
-	receipt  api.Receipt // the next one
-	turns    turns
-	clock    toldClock
+	mu      sync.Mutex
+	receipt api.Receipt // the next one
+	turns   turns
+	clock   toldClock
+
+	toldForwarding api.Forwarding
+
 	inFlight int
 	unsent   int // answers in receipt
 	// Acknowledgements may wait before idleFrom, and from promptUntil on.
@@ -157,6 +160,8 @@ func (s *stream) flush(now time.Duration, out *api.Receipt, send func(*api.Recei
 		out.ClockS = s.clock.next(now, s.intake.cfg.Process.Wall)
 	}
 	out.ClosedLots, r.ClosedLots = max(r.ClosedLots, s.intake.closedLots.Load()), 0
+	var news bool
+	out.Forwarding, news = s.intake.forwardingFor(s)
 	waiting, finished, answers := s.inFlight > 0, s.finished, s.unsent
 	s.unsent = 0
 	if answers > 0 {
@@ -167,7 +172,7 @@ func (s *stream) flush(now time.Duration, out *api.Receipt, send func(*api.Recei
 		s.due.Store(int64(now + timing.KeepAlive))
 	}
 	s.mu.Unlock()
-	if answers > 0 || waiting || out.Move || len(out.Barred) > 0 || len(out.ReadingBytes) > 0 || out.Peers != nil || out.Turn != nil {
+	if answers > 0 || news || waiting || out.Move || len(out.Barred) > 0 || len(out.ReadingBytes) > 0 || out.Peers != nil || out.Turn != nil {
 		if next := s.intake.cfg.NextPulse; next != nil {
 			in, period := next()
 			out.NextPulseUs, out.PulseUs = uint32(in.Microseconds()), uint32(period.Microseconds())

@@ -93,6 +93,7 @@ func (n *Node) Open() (err error) {
 		search.Config{Format: n.format, Shards: n.router.Map, Node: n.ID, Workers: n.searchWorkers(), MaxBytes: waitingBytes})
 	n.feeds = feedserver.New(feedserver.Config{
 		Process: n.Process, Node: n.ID, Shards: n.router.Shards, Topology: n.layout.Get, Cores: max(2, n.Cores), HangUp: n.HangUp, CheckShard: others.CheckShard,
+		ForwardingChanged: n.intake.TellForwarding,
 		TypesOf: func(ctx context.Context, origins []record.Origin) ([]string, error) {
 			return n.admin.TypesOf(ctx, origins)
 		},
@@ -191,6 +192,7 @@ func (n *Node) openFront() {
 		Process: n.Process, TimeOfDay: n.mesh.AgreedTime, Format: n.format, Shards: n.router.Map, Cores: max(2, n.Cores), StationRate: n.StationRate, Store: n.router.Store,
 		Servers: n.layout.Servers, SameZone: func() []string { return topology.SameZone(n.layout.Get(), n.ID) },
 		Acked: n.metrics.Acked, Refused: n.metrics.Refused, LateAnswers: late.Add,
+		Forwarding: func() api.Forwarding { return n.feeds.Forwarding() },
 		AddSignals: n.addSignals, NextPulse: func() (in, period time.Duration) { return n.pulse.Next() },
 	})
 }

@@ -153,6 +153,9 @@ func (l *Link) sendAgain() {
 // Send sends a datagram, or loses it as the network might.
 func (l *Link) Send(d Datagram) { l.send(d, time.Now()) }
 
+// Probe asks for a sign of life in a gateway's name. The answer has a token that NextToken never gives.
+func (l *Link) Probe(gateway uint64) { l.Send(probe(gateway)) }
+
 // send writes without mu, which would keep a busy link's answers from being read.
 func (l *Link) send(d Datagram, now time.Time) {
 	socket, to := l.prepare(d, now)

@@ -243,7 +243,7 @@ func (p *Pusher) Probe() {
 	if time.Since(p.probedAt) >= p.ResendAfter/2 {
 		p.probedAt = time.Now()
 		for _, gateway := range slices.Compact(append([]uint64{p.ProbeAs}, p.welcome...)) {
-			p.link.Send(probe(gateway))
+			p.link.Probe(gateway)
 		}
 	}
 }

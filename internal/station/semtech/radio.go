@@ -53,7 +53,7 @@ func radioOf(m *rxpkMembers, snr gjson.Result, r *api.Report) []byte {
 	for _, member := range append(first, rest...) {
 		before := radio.Other
 		radio.Other = strings.TrimPrefix(before+","+member, ",")
-		if radio.SizeVT() > api.MaxSharedRadioBytes {
+		if radio.SizeVT() > api.MaxSharedRadioBytes-api.RelayBytes {
 			radio.Other = before
 		}
 	}

@@ -150,6 +150,7 @@ type Uplink struct {
 	Packet
 	// Resent says that it came before, in a datagram with the same source and token, whose PUSH_ACK must have been late.
 	Resent bool
+	At     time.Time
 }
 
 // Record is what a NetworkServer has been sent.
@@ -159,6 +160,26 @@ type Record struct {
 	TxAcks   int
 	Unheard  int // datagrams that it was deaf to
 	Routes   int // how often a gateway's downlink address has been set or changed
+}
+
+// Used returns the data uplinks that a server would pass on to its applications. It has acknowledged the others too.
+//
+// ChirpStack and The Things Stack both drop a frame unless its counter is above its meter's latest. The Things Stack also has
+// 32 workers for each gateway, and drops a frame that finds none free. Each frame holds one while its copies are collected.
+func (r Record) Used() (used []Uplink) {
+	const workers, collectFor = 32, 200 * time.Millisecond
+	next, busy := map[uint32]uint32{}, map[uint64][]time.Time{}
+	for _, u := range r.Uplinks {
+		working := slices.DeleteFunc(busy[u.Gateway], func(since time.Time) bool { return u.At.Sub(since) >= collectFor })
+		if busy[u.Gateway] = working; len(working) >= workers || u.Stat != 1 || len(u.Data) < 12 {
+			continue
+		}
+		busy[u.Gateway] = append(working, u.At)
+		if addr, fcnt := binary.LittleEndian.Uint32(u.Data[1:]), uint32(binary.LittleEndian.Uint16(u.Data[6:])); fcnt >= next[addr] {
+			next[addr], used = fcnt+1, append(used, u)
+		}
+	}
+	return used
 }
 
 // ReceiveDelay is how long after an uplink the server's answer goes on air.
@@ -313,7 +334,7 @@ func (s *NetworkServer) push(d []byte, gateway uint64, from *net.UDPAddr) error 
 	}
 	for _, p := range body.Rxpk {
 		pushed := from.String() + string(d[:12]) + string(p.Data)
-		s.record.Uplinks = append(s.record.Uplinks, Uplink{gateway, p, s.pushed[pushed]})
+		s.record.Uplinks = append(s.record.Uplinks, Uplink{gateway, p, s.pushed[pushed], time.Now()})
 		s.pushed[pushed] = true
 		joinOrConfirmed := p.Data[0] == 0x00 || p.Data[0] == 0x80
 		if p.Stat == 1 && joinOrConfirmed && s.routes[gateway] != nil && time.Since(s.answered[string(p.Data)]) > 200*time.Millisecond {
