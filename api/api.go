@@ -19,6 +19,6 @@ const (
 	MaxReadingsFound  = 256
 	MaxCopiesFound    = 16
 	SubscriptionAhead = 4096 // readings a shard that may be sent and not confirmed
-	SpansKeptApart    = 4000 // of a shard's spans in doubt. Doubt joins any more, since at 4,096 the shard sends nothing
+	SpansKeptApart    = 4000 // of a shard's spans in doubt. Doubt and Settle join any more, since at 4,096 the shard sends nothing
 	BacklogAfterMs    = 10_000
 )

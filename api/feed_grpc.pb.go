@@ -102,7 +102,7 @@ type FeedClient interface {
 	// are not in doubt, and go to the next holder.
 	Release(ctx context.Context, in *ReleaseRequest, opts ...grpc.CallOption) (*ReleaseResponse, error)
 	// Doubt lists as in doubt a holder's unconfirmed readings before a cursor, and its stream goes on.
-	// It fails with ABORTED if a later holder has the shard, and with UNIMPLEMENTED below format level 6.
+	// It fails with ABORTED if a later holder has the shard.
 	Doubt(ctx context.Context, in *DoubtRequest, opts ...grpc.CallOption) (*DoubtResponse, error)
 	// Attend lets the forwarders of one name see each other. The node answers each message with
 	// the others that it hears. It stores nothing, and asks no other node, so attend at every node.
@@ -381,7 +381,7 @@ type FeedServer interface {
 	// are not in doubt, and go to the next holder.
 	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
 	// Doubt lists as in doubt a holder's unconfirmed readings before a cursor, and its stream goes on.
-	// It fails with ABORTED if a later holder has the shard, and with UNIMPLEMENTED below format level 6.
+	// It fails with ABORTED if a later holder has the shard.
 	Doubt(context.Context, *DoubtRequest) (*DoubtResponse, error)
 	// Attend lets the forwarders of one name see each other. The node answers each message with
 	// the others that it hears. It stores nothing, and asks no other node, so attend at every node.

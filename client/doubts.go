@@ -13,7 +13,7 @@ import (
 // ErrUnlisted says that a subscription's list of readings in doubt may not be whole.
 var ErrUnlisted = errors.New("if that holder has died, they are listed as in doubt only when the next one starts: start it, and then replay again")
 
-// Doubts returns the spans that a subscription has in doubt, in a share of the shards.
+// Doubts returns the spans that a subscription has in doubt, in a share of the shards. None of them is joined.
 //
 // The cluster cannot tell a dead holder from one that is cut off, so it lists a holder's readings only when the next one starts.
 // Doubts therefore waits for the holder to confirm some of what it has been sent, in each shard. If that stands
@@ -50,11 +50,35 @@ func (c *Client) Doubts(ctx context.Context, name string, share Share) ([]*api.S
 			}
 		}
 		if slices.Sort(still); len(still) == 0 {
-			return listed, nil
+			return c.Separate(ctx, name, listed)
 		} else if time.Since(movedAt) >= stillFor {
+			if listed, err = c.Separate(ctx, name, listed); err != nil {
+				return nil, err
+			}
 			return listed, fmt.Errorf("the holder of %s confirms none of the readings that it was sent in the shards %d: %w", name, still, ErrUnlisted)
 		}
 	}
+}
+
+// Separate returns the spans that some of a subscription's spans in doubt stand for. A shard lists at most api.SpansKeptApart, and
+// joins the nearest beyond that. A joined one has a Gap and is not Sparse, and to replay it would give confirmed readings too.
+func (c *Client) Separate(ctx context.Context, name string, spans []*api.Span) (separate []*api.Span, _ error) {
+	for _, span := range spans {
+		if span.Sparse || span.Gap == 0 {
+			separate = append(separate, span)
+			continue
+		}
+		for rest := (&api.Span{Shard: span.Shard, From: span.From, To: span.To}); rest.From < rest.To; {
+			page, err := call[api.Consumer](ctx, c, api.Feed_GetConsumer_FullMethodName, &api.ConsumerRequest{Name: name, Within: rest})
+			if err != nil {
+				return nil, err
+			} else if len(page.InDoubt) == 0 {
+				break
+			}
+			separate, rest.From = append(separate, page.InDoubt...), page.InDoubt[len(page.InDoubt)-1].To
+		}
+	}
+	return separate, nil
 }
 
 // outstanding is what a shard's holder had in hand when Doubts began. Only progress within that counts: a holder

@@ -94,8 +94,8 @@ func (s *Subscription) Abandon(ctx context.Context, from Cursors) error {
 }
 
 // Doubt lists as in doubt a batch, and all that is unconfirmed before it in its shard, while Run goes on. Confirm nothing
-// of that shard until it has returned. It fails with UNIMPLEMENTED below format level 6. After any other error they may be listed or not.
-// Beyond api.SpansKeptApart it joins the shard's nearest spans, and so also lists the confirmed readings between them.
+// of that shard until it has returned. After an error they may be listed or not.
+// Beyond api.SpansKeptApart it joins the shard's nearest spans: see Client.Separate.
 func (s *Subscription) Doubt(ctx context.Context, b *api.ReadingBatch) error {
 	s.mu.Lock()
 	h := s.shards[b.Shard]
@@ -115,4 +115,19 @@ func (s *Subscription) Doubt(ctx context.Context, b *api.ReadingBatch) error {
 	// The holding begins anew there, so that nothing before it is settled after a lapse.
 	h.first, h.handled, h.confirmed = max(h.first, b.NextOffset), max(h.handled, b.NextOffset), max(h.confirmed, b.NextOffset)
 	return nil
+}
+
+// Tried says that this holder has tried a shard's readings in doubt before an offset, and is done with them. The
+// next holder's first batch has the highest such offset. Call it while Run goes on, and after the shard's first batch.
+func (s *Subscription) Tried(ctx context.Context, shard uint32, offset uint64) error {
+	s.mu.Lock()
+	h := s.shards[shard]
+	if h == nil || !h.begun {
+		s.mu.Unlock()
+		return errUndone
+	}
+	request := &api.DoubtRequest{Name: s.name, Holder: h.holder, Cursor: &api.Cursor{Shard: shard, Offset: h.claimedAt, History: h.history}, Tried: offset}
+	s.mu.Unlock()
+	_, err := call[api.DoubtResponse](ctx, s.client, api.Feed_Doubt_FullMethodName, request)
+	return asFenced(err)
 }

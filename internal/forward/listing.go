@@ -5,9 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"fernmoor.example/reweave/api"
 )
 
@@ -42,7 +39,7 @@ func (l *tracker) listOverdue(list func(*api.ReadingBatch) error, now time.Time)
 		if due := a.overdue(now); due > 0 {
 			last, n = a.batches[due-1].batch, due
 		}
-		if last != nil && a.listing == nil && !l.cannotList {
+		if last != nil && a.listing == nil {
 			outcome := make(chan error, 1)
 			a.listing, a.crowded = &listing{batches: n, since: now, outcome: outcome}, nil
 			l.listings.Go(func() { outcome <- list(last) })
@@ -62,8 +59,6 @@ func (l *tracker) takeListed() (items []*Item) {
 				items, a.readings = append(items, l.retire(b)...), a.readings-len(b.items)
 			}
 			a.batches, a.listing = slices.Delete(a.batches, 0, a.listing.batches), nil
-		case status.Code(err) == codes.Unimplemented:
-			a.listing, l.cannotList = nil, true
 		default:
 			a.listing.failed = true
 		}
@@ -71,7 +66,7 @@ func (l *tracker) takeListed() (items []*Item) {
 	return items
 }
 
-// keepListing is not for a target that is sent its readings in doubt again, which takes a new round.
+// keepListing is not for a target that takes repeats, which leaves no reading unsure: it is given that one again.
 func (s *Subscriber) keepListing(ctx context.Context, book *tracker, now time.Time) {
 	if s.Repeats {
 		return

@@ -120,11 +120,19 @@ func (s *Subscriber) repeatDoubts(ctx context.Context, group []*api.ReadingBatch
 		if begun && last != b.History || slices.ContainsFunc(b.Readings, (*api.Reading).GetInDoubt) {
 			s.withheld.upTo[b.Shard] = b.NextOffset
 		}
-		if _, err := s.sendAgain(ctx, s.conn, b.InDoubt); err != nil {
+		if err := s.repeat(ctx, b.InDoubt); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (s *Subscriber) repeat(ctx context.Context, doubts []*api.Span) error {
+	doubts, err := s.Client.Separate(ctx, s.Name, doubts)
+	if err == nil {
+		_, err = s.sendAgain(ctx, s.conn, doubts)
+	}
+	return err
 }
 
 // withheld says before which offsets a target that takes repeats is owed readings that a restore has left in doubt.
@@ -147,7 +155,7 @@ func (s *Subscriber) repeatWithheld(ctx context.Context, now time.Time) error {
 	if err != nil {
 		return nil //nolint:nilerr // the live readings need not wait, and it asks again
 	}
-	if _, err := s.sendAgain(ctx, s.conn, consumer.InDoubt); err != nil {
+	if err := s.repeat(ctx, consumer.InDoubt); err != nil {
 		return err
 	}
 	for shard, confirmed := range cursorsOf(consumer) {

@@ -2,6 +2,7 @@ package forward
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
 )
 
 const (
@@ -25,14 +27,40 @@ type settler struct {
 	Source
 	refusalNote rate.Sometimes // a long list may refuse to be parted for days
 
-	mu     sync.Mutex
-	listed []*Item
+	mu       sync.Mutex
+	listed   []*Item
+	listedTo client.Cursors // the offset after the last that was added
 }
 
 func (s *settler) add(items []*Item) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.listed = append(s.listed, items...)
+	if s.listedTo == nil {
+		s.listedTo = client.Cursors{}
+	}
+	for _, p := range items {
+		s.listedTo[p.Shard] = max(s.listedTo[p.Shard], p.Reading.Offset+1)
+	}
+}
+
+// untried returns each shard's first reading that is listed and still awaits its turn, and where its listed readings end.
+func (s *settler) untried() (first, listedTo client.Cursors) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	first = client.Cursors{}
+	for _, p := range s.listed {
+		if least, any := first[p.Shard]; isStillTried(p) && !p.shunned.Load() && (!any || p.Reading.Offset < least) {
+			first[p.Shard] = p.Reading.Offset
+		}
+	}
+	return first, maps.Clone(s.listedTo)
+}
+
+// isStillTried is for a listed reading. One that was inherited is in no round's hands.
+func isStillTried(p *Item) bool {
+	fate := p.Fate()
+	return fate == SetAside || p.Replay && fate.underWay()
 }
 
 // forget leaves all in doubt.
@@ -59,12 +87,14 @@ func (s *settler) settle(ctx context.Context) {
 	delivered := map[uint32][]*Item{}
 	s.mu.Lock()
 	s.listed = slices.DeleteFunc(s.listed, func(p *Item) bool {
-		fate := p.Fate()
-		if fate == Delivered {
+		if isStillTried(p) {
+			return false
+		}
+		if p.Fate() == Delivered {
 			p.countIn(&s.Counts.forwarded)
 			delivered[p.Shard] = append(delivered[p.Shard], p)
 		}
-		return fate != SetAside
+		return true
 	})
 	s.mu.Unlock()
 	var shards errgroup.Group

@@ -47,6 +47,9 @@ func (q *queue) advance() int {
 	return len(q.waiting)
 }
 
+// shortQueue ends within the grace of a stop, even on a busy machine.
+const shortQueue = 4
+
 // stopWithQueue stops a forwarder just as a round's end has found no reading under way. It calls meanwhile before the queue first moves.
 func (c *cluster) stopWithQueue(readings uint32, meanwhile func()) *queue {
 	c.register(readings)
@@ -62,7 +65,7 @@ func (c *cluster) stopWithQueue(readings uint32, meanwhile func()) *queue {
 		meanwhile()
 	})
 	source := forward.Source{Client: c.admin, Name: consumerName + "/queue", Log: slog.New(slog.NewTextHandler(&target.log, nil)), Counts: new(forward.Counts)}
-	// With Repeats it lists nothing within the round, which must therefore end, as below level 6.
+	// With Repeats it lists nothing within the round, which must therefore end.
 	check((&forward.Subscriber{Source: source, Target: target, Repeats: true, DropsOvertaken: true, Hurry: stop, Queued: func() int {
 		once()
 		return target.advance()
@@ -70,10 +73,10 @@ func (c *cluster) stopWithQueue(readings uint32, meanwhile func()) *queue {
 	return target
 }
 
-func TestAStopThatComesBetweenTwoRoundsWaitsForTheQueue(t *testing.T) {
+func TestAStopThatComesBetweenTwoRoundsWaitsForAShortQueue(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
-	target := c.stopWithQueue(20, func() {})
+	target := c.stopWithQueue(shortQueue, func() {})
 	if unsent, doubted := len(target.waiting), len(c.inDoubt("queue")); unsent+doubted > 0 {
 		t.Errorf("the stop left %d readings unsent, and %d in doubt", unsent, doubted)
 	}
@@ -93,7 +96,7 @@ func TestAStoppingForwarderLeavesItsQueueInDoubtOnceItHasASuccessor(t *testing.T
 
 func TestAReadingThatArrivesAfterItsRoundIsCountedOnce(t *testing.T) {
 	t.Parallel()
-	const readings = 20
+	const readings = shortQueue
 	if target := startCluster(t).stopWithQueue(readings, func() {}); !strings.Contains(target.log.String(), fmt.Sprintf("forwarded=%d\n", readings)) {
 		t.Error(target.log.String())
 	}

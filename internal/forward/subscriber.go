@@ -86,7 +86,7 @@ func (s Source) owed(ctx context.Context, get func(context.Context, string) (*ap
 // A confirmation covers all before it. So to get past a reading that is unsure or set aside, the subscriber
 // has it listed (listing.go). Where it cannot, it ends its round: it gives back the unsent readings, has the rest listed as in doubt, and
 // settles those that it knows to have arrived. It does the same when the target fails, and so holds
-// nothing while it waits. Unless Repeats is set, it never sends a reading that is listed, which a replay would double.
+// nothing while it waits. Unless Repeats or DropsOvertaken is set, it never sends a reading that an earlier forwarder has left listed.
 type Subscriber struct {
 	Source
 	Target Target
@@ -94,14 +94,14 @@ type Subscriber struct {
 	// Repeats says that the target discards what it already has, so that readings in doubt are sent again unasked.
 	Repeats bool
 	// DropsOvertaken says that the target acknowledges and drops a reading that comes after its meter's next.
-	// Its answers then prove nothing once another forwarder has taken over.
+	// Its answers then prove nothing once another forwarder has taken over, and that one sends what this one has left untried (succession.go).
 	DropsOvertaken bool
 	// Behind, if set, is told how many readings of a shard follow those that the
 	// target has been given. That is unknownBacklog while the cluster can send no more.
 	Behind func(shard uint32, readings uint64)
 	// Hurry, if set, is told again and again that no shard is read until every reading is answered or set aside.
 	Hurry func()
-	// Queued, if set, counts the readings that are set aside only because they must wait their turn. A stop waits for those.
+	// Queued, if set, counts the readings that are set aside only because they must wait their turn. A stop waits for a short queue.
 	Queued func() int
 
 	subscription          *client.Subscription
@@ -113,6 +113,7 @@ type Subscriber struct {
 	patience              *Retrier // of a replay, which has nothing to give back while its target is busy
 	settler               *settler
 	withheld              withheld
+	succession            succession
 	stalls                stalls
 	unlisted              map[uint32][]*Item // left unconfirmed, and not listed until the shard is taken again
 	untold                bool               // of the last round's end, in some shard
@@ -124,6 +125,7 @@ type Subscriber struct {
 func (s *Subscriber) Run(ctx context.Context) error {
 	s.retrier, s.unlisted, s.doubtNote.Interval = NewRetrier(s.Source), map[uint32][]*Item{}, time.Minute
 	s.rereadNote.Interval, s.families, s.withheld.upTo = time.Minute, families{}, client.Cursors{}
+	s.succession.shards = map[uint32]*triedMark{}
 	defer s.disconnect()
 	if err := s.CheckNew(ctx, func() (err error) { s.conn, err = s.Target.Connect(ctx); s.disconnect(); return err }); err != nil {
 		return err
@@ -172,6 +174,7 @@ func (s *Subscriber) Run(ctx context.Context) error {
 	s.disconnect()
 	abandon()
 	background.Wait()
+	s.succession.tasks.Wait()
 	s.settler.settle(context.WithoutCancel(ctx))
 	s.Log.Info("stopped", "forwarded", s.Counts.forwarded.Load())
 	return s.reportDrops(ctx, err)
@@ -183,9 +186,9 @@ func (s *Subscriber) linger(cause error) {
 		time.Sleep(relievedGrace)
 	}
 	for moving := !errors.Is(cause, client.ErrFenced); moving; {
-		forwarded, queued := s.Counts.forwarded.Load(), s.queued()
+		forwarded := s.Counts.forwarded.Load()
 		time.Sleep(stopGrace)
-		moving = s.Counts.forwarded.Load() > forwarded || s.queued() < queued
+		moving = !s.DropsOvertaken && s.Counts.forwarded.Load() > forwarded // or else a successor sends the rest, and all other readings wait for that
 	}
 }
 
@@ -196,12 +199,17 @@ func (s *Subscriber) queued() int {
 	return s.Queued()
 }
 
-// finishQueue follows the last round, whose end has listed the queued readings. No stream would tell
-// of a successor now, whose readings may overtake them, so it asks whether the name is still its own.
+// finishQueue follows the last round, whose end has listed the queued readings. It leaves a long queue to the next forwarder.
+// No stream would tell of that one now, whose readings may overtake them, so it asks whether the name is still its own.
 func (s *Subscriber) finishQueue(work context.Context) {
-	for waits := s.queued() > 0; waits && work.Err() == nil; {
+	const showsPaceWithin = 500 * time.Millisecond
+	first, began := s.queued(), time.Now()
+	for left := first; left > 0 && work.Err() == nil; {
+		if took := time.Since(began); took >= showsPaceWithin && float64(first-left) < float64(first)*took.Seconds()/stopGrace.Seconds() {
+			return
+		}
 		time.Sleep(askEvery)
-		waits = s.queued() > 0 // before it asks, so that the answer covers the last
+		left = s.queued() // before it asks, so that the answer covers the last
 		if errors.Is(s.subscription.Take(work), client.ErrFenced) {
 			s.disconnect()
 			s.forgetFates()
@@ -329,6 +337,7 @@ func (s *Subscriber) relay(ctx, work context.Context, book *tracker, received <-
 		case now := <-ticker.C:
 			book.confirmDelivered()
 			s.keepListing(listing, book, now)
+			s.tellTried(listing, book, now)
 			s.awaitsAnswers(book)
 			if book.isBlocked(now) {
 				return nil
@@ -353,6 +362,7 @@ func (s *Subscriber) forward(ctx, work context.Context, book *tracker, group []*
 		s.stalls.date(b.Shard, items, readAt, time.Now())
 		unsent = append(unsent, items...)
 	}
+	s.inherit(work, group)
 	if err := s.repeatDoubts(ctx, group); err != nil {
 		return err
 	}

@@ -50,6 +50,7 @@ type Item struct {
 	fate    atomic.Int32
 	left    atomic.Bool // it has been Sent or SetAside, whereas one that the target does not need is Delivered at once
 	handed  atomic.Bool // see NoteHandedOver
+	shunned atomic.Bool // see NoteShunned
 	counted atomic.Bool // see countIn
 	readAt  time.Time   // or earlier
 	from    *Subscriber
@@ -75,6 +76,9 @@ func (p *Item) NoteHandedOver() {
 		p.countIn(&p.from.Counts.forwarded)
 	}
 }
+
+// NoteShunned is for an item that the target passes over, perhaps for days. It counts as tried.
+func (p *Item) NoteShunned() { p.shunned.Store(true) }
 
 // countIn counts an item that the target has taken, once, whether its round or the settler is the first to see that.
 func (p *Item) countIn(forwarded *atomic.Uint64) {

@@ -16,17 +16,17 @@ const blockedFor = 5 * time.Second
 
 // tracker follows one subscription's readings until they are confirmed.
 type tracker struct {
-	confirm    func(*api.ReadingBatch)
-	delivered  *atomic.Uint64
-	shards     map[uint32]*account
-	listings   sync.WaitGroup
-	cannotList bool // the cluster is below level 6
+	confirm   func(*api.ReadingBatch)
+	delivered *atomic.Uint64
+	shards    map[uint32]*account
+	listings  sync.WaitGroup
 }
 
 // account is what one shard has in hand, oldest first.
 type account struct {
 	batches  []inHand
 	readings int
+	next     uint64   // the offset after its last batch
 	listing  *listing // or nil
 	// crowded is the round's first batch, if its spans in doubt have yet to be joined. The ends of rounds add to those too, and join none.
 	crowded *api.ReadingBatch
@@ -53,8 +53,17 @@ func (l *tracker) add(b *api.ReadingBatch, now time.Time) []*Item {
 		a.crowded = b
 	}
 	items := itemsOf(b, false)
+	a.next = b.NextOffset
 	a.batches, a.readings = append(a.batches, inHand{b, items, 0, now}), a.readings+len(items)
 	return items
+}
+
+// handledTo is the offset before which all is confirmed or listed.
+func (a *account) handledTo() uint64 {
+	if len(a.batches) == 0 {
+		return a.next
+	}
+	return a.batches[0].batch.NextOffset - uint64(len(a.batches[0].items))
 }
 
 // confirmDelivered confirms each shard up to its first reading that may be missing.

@@ -9,12 +9,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"pgregory.net/rapid"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func TestARoundConfirmsOnlyTheDeliveredAndGivesBackOnlyTheUnsent(t *testing.T) {
@@ -62,7 +59,6 @@ func TestALateReadingHoldsUpConfirmationsForHalfASecondAtMost(t *testing.T) {
 	}{
 		{nil, 2, 1, time.Hour},
 		{errors.New("it may have been listed"), 0, 0, 0},
-		{status.Error(codes.Unimplemented, "level 5"), 0, 0, blockedFor},
 	} {
 		var confirmed int
 		book, began := newTracker(func(*api.ReadingBatch) { confirmed++ }, new(atomic.Uint64)), time.Now()
@@ -88,22 +84,6 @@ func TestALateReadingHoldsUpConfirmationsForHalfASecondAtMost(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestBelowLevelSixADoubtHoldsUpConfirmationsForHalfASecondAtMost(t *testing.T) {
-	book, began := newTracker(func(*api.ReadingBatch) {}, new(atomic.Uint64)), time.Now()
-	items := book.add(&api.ReadingBatch{Readings: []*api.Reading{{}, {Offset: 1}}, NextOffset: 2}, began)
-	items[0].SetFate(SetAside)
-	items[1].SetFate(Delivered)
-	later := began.Add(500 * time.Millisecond)
-	book.listOverdue(func(*api.ReadingBatch) error { return status.Error(codes.Unimplemented, "level 5") }, later)
-	book.listings.Wait()
-	knownbug.Expect(t, "doubts-hold-up-confirmations", func() error {
-		if len(book.takeListed()) == 0 && !book.isBlocked(later) {
-			return errors.New("a kill would leave the delivered reading in doubt")
-		}
-		return nil
-	})
 }
 
 func TestNothingIsConfirmedThatMayHaveBeenListed(t *testing.T) {

@@ -84,7 +84,7 @@ func TestOneGatewaysQueueHoldsUpNoOtherAndOutlastsAStop(t *testing.T) {
 	if before := framesAt(server); before >= queue {
 		t.Errorf("it came after %d others", before)
 	}
-	if check(forwarder.Stop(t.Context())); framesAt(server) != queue+2 {
-		t.Errorf("a stop left the server with %d readings", framesAt(server))
-	}
+	check(forwarder.Stop(t.Context()))
+	c.forward("network-server", server.Address())
+	await.Until(t, "the next forwarder to send the rest", func() bool { return framesAt(server) == queue+2 })
 }

@@ -10,4 +10,6 @@ const (
 	WeighedWork Rule = Seventh
 	// RetiredLengths lets the reading lengths that no live session has make room for others.
 	RetiredLengths Rule = Seventh
+	// ExactDoubts has a joined span in doubt remember its parts, and a consumer how far its holders have tried those readings.
+	ExactDoubts Rule = Seventh
 )

@@ -132,6 +132,12 @@ func offsetsIn(command *control.Command) (fields []*uint64) {
 	}
 	if doubt := command.GetDoubt(); doubt != nil {
 		fields = append(fields, &doubt.To)
+		if doubt.Tried > 0 {
+			fields = append(fields, &doubt.Tried)
+		}
+	}
+	if within := command.Within; within != nil {
+		fields = append(fields, &within.From, &within.To)
 	}
 	for _, span := range command.GetSettle().GetSpans() {
 		fields = append(fields, &span.From, &span.To)
@@ -186,6 +192,9 @@ func (l *lifecycle) executeAfterLoss(command *control.Command) *control.Result {
 	if isNew && result.Code == uint32(codes.OK) {
 		result.Sent = l.consumers.AssumeSentBefore(name, l.readingForks.Last().At)
 	}
+	if name := command.GetGetConsumer(); name != "" && command.Within != nil && result.Code == uint32(codes.OK) {
+		result.InDoubt = l.consumers.Exact.Separate(name, command.Within)
+	}
 	if command.GetGetConsumer() != "" && result.Unused { // a registration that failed part way is repeated, and must give the same count
 		result.Missed = l.missedBefore(result.Confirmed)
 	}
@@ -207,10 +216,16 @@ func (l *lifecycle) toOffsets(r *control.Result) {
 	forks, unconfirmed, doubts := l.readingForks, r.End-r.Confirmed, r.InDoubt
 	r.Confirmed, r.Sent, r.End = forks.Offset(r.Confirmed), forks.Offset(r.Sent), forks.Offset(r.End)
 	r.VerdictsEnd, r.Gap, r.InDoubt = l.verdictForks.Offset(r.VerdictsEnd), r.End-r.Confirmed-unconfirmed, nil
+	if r.Tried != nil {
+		r.Tried = new(forks.Offset(*r.Tried))
+	}
 	for _, doubt := range doubts {
 		for at := doubt.From; at < doubt.To; {
 			count := forks.Consecutive(at, doubt.To)
 			gap := count - min(count, doubt.To-doubt.From-doubt.Gap)
+			if !doubt.Sparse && doubt.Gap > 0 { // each piece of a joined span must show as one
+				gap = max(gap, 1)
+			}
 			r.InDoubt = append(r.InDoubt, &api.Span{From: forks.Offset(at), To: forks.Offset(at) + count, Gap: gap, Sparse: doubt.Sparse})
 			at += count
 		}

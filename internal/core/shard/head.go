@@ -32,6 +32,7 @@ func (p *parts) sections() codec.Sections {
 		{Tag: 93, Append: p.repeats.AppendAppKeys, Read: p.repeats.ReadAppKeys},
 		{Tag: 94, Append: sessions.RecoveryOf(p.sessions).Reimports().AppendHead, Read: sessions.RecoveryOf(p.sessions).Reimports().ReadHead},
 		{Tag: 95, Append: p.firstHold.appendHead, Read: p.firstHold.readHead},
+		{Tag: 96, Append: p.consumers.Exact.AppendHead, Read: p.consumers.Exact.ReadHead},
 	}
 }
 

@@ -18,6 +18,7 @@ func (p *parts) raiseTo(level levels.Level) {
 func (p *parts) migrate() {
 	switch p.level {
 	case levels.Seventh:
+		p.consumers.Exact.Begin()
 	default:
 		panic(fmt.Sprintf("a shard has no migration to level %d", p.level))
 	}

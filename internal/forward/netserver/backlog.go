@@ -96,7 +96,7 @@ func (d *delivery) isCrowded() bool {
 	return d.ahead != nil && d.ahead.queued || float64(d.server.heardBy[d.gateway()]-d.server.cameLate[d.gateway()]) > d.server.pusher.GatewayRate*longestTurn.Seconds()
 }
 
-// queue sets aside a reading and those behind it, which a stop then waits for.
+// queue sets aside a reading and those behind it, which a stop waits for if they are few.
 func (d *delivery) queue() {
 	for ; d != nil && d.item.Fate() != forward.SetAside; d = d.behind {
 		d.setFate(forward.SetAside)

@@ -234,6 +234,7 @@ func (d *delivery) review() {
 	}
 	if d.ignored >= d.tried && !d.searching { // whereas a copy that is only passed over may just have been lost twice
 		s.sidings.enter(d)
+		d.item.NoteShunned()
 		d.makeWay()
 	}
 	d.setAsideInLine()

@@ -124,8 +124,6 @@ func (s *Server) Run(ctx context.Context, from forward.Source) error {
 	s.fates.Lock()
 	s.counts = from.Counts
 	s.fates.Unlock()
-	ctx, release := outlastQueue(ctx, s.countQueued)
-	defer release()
 	both, ctx := errgroup.WithContext(ctx)
 	readings := &forward.Subscriber{Source: from, Target: s, DropsOvertaken: true, Behind: s.behind, Hurry: s.hurry, Queued: s.countQueued}
 	both.Go(func() error { return readings.Run(ctx) })

@@ -12,6 +12,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/pki"
 )
@@ -98,11 +99,32 @@ func (s *Server) Unregister(ctx context.Context, r *api.ConsumerRequest) (*api.C
 
 // GetConsumer implements api.FeedServer.
 func (s *Server) GetConsumer(ctx context.Context, r *api.ConsumerRequest) (*api.Consumer, error) {
+	if r.Within != nil {
+		return s.separateDoubts(ctx, r)
+	}
 	consumer, err := s.consumer(ctx, r, &control.Command{Op: &control.Command_GetConsumer{GetConsumer: r.Name}})
 	if err == nil {
 		consumer.Forgotten = topology.ForgotFor(s.cfg.Topology(), r.Name)
 	}
 	return consumer, err
+}
+
+func (s *Server) separateDoubts(ctx context.Context, r *api.ConsumerRequest) (*api.Consumer, error) {
+	if !topology.Has(s.cfg.Topology(), levels.ExactDoubts) {
+		return nil, errNoExactDoubts
+	}
+	if err := s.cfg.CheckShard(ctx, r.Within.Shard); err != nil {
+		return nil, err
+	}
+	shards, err := s.shardsFor(ctx, r.Name, r.Ticket)
+	if err != nil {
+		return nil, err
+	}
+	result, err := shards.Execute(ctx, int(r.Within.Shard), &control.Command{Op: &control.Command_GetConsumer{GetConsumer: r.Name}, Within: r.Within})
+	if err != nil {
+		return nil, err
+	}
+	return &api.Consumer{Name: r.Name, InDoubt: inDoubt(int(r.Within.Shard), result)}, nil
 }
 
 // inShards runs a command for a consumer in each shard that some item names.

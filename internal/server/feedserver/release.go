@@ -8,6 +8,8 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/topology"
 )
 
 // Release implements api.FeedServer.
@@ -21,6 +23,8 @@ func (s *Server) Release(ctx context.Context, r *api.ReleaseRequest) (*api.Relea
 	})
 }
 
+var errNoExactDoubts = status.Error(codes.Unimplemented, "it needs format level 7")
+
 // Doubt implements api.FeedServer.
 func (s *Server) Doubt(ctx context.Context, r *api.DoubtRequest) (*api.DoubtResponse, error) {
 	if r.Cursor == nil {
@@ -29,7 +33,10 @@ func (s *Server) Doubt(ctx context.Context, r *api.DoubtRequest) (*api.DoubtResp
 	if err := s.checkConfirmed(ctx, r.Name, r.Cursor); err != nil {
 		return nil, err
 	}
+	if r.Tried > 0 && !topology.Has(s.cfg.Topology(), levels.ExactDoubts) {
+		return nil, errNoExactDoubts
+	}
 	return &api.DoubtResponse{}, inShards(ctx, s, r.Name, nil, []*api.Cursor{r.Cursor}, func([]*api.Cursor) *control.Command {
-		return &control.Command{Op: &control.Command_Doubt{Doubt: &control.Doubt{Name: r.Name, Holder: r.Holder, To: r.Cursor.Offset}}}
+		return &control.Command{Op: &control.Command_Doubt{Doubt: &control.Doubt{Name: r.Name, Holder: r.Holder, To: r.Cursor.Offset, Tried: r.Tried}}}
 	})
 }

@@ -73,7 +73,7 @@ func (s *subscription) claim(handled *uint64) func(context.Context, *follower) e
 		defer s.out.turn.Release()
 		return s.out.send(&api.ReadingBatch{
 			Shard: uint32(f.number), NextOffset: f.offset, EndOffset: result.End, InDoubt: inDoubt(f.number, result), Sealed: len(result.Children) > 0,
-			History: f.historyAt(f.offset),
+			History: f.historyAt(f.offset), Tried: result.Tried,
 		}, 0)
 	}
 }

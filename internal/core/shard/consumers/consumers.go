@@ -41,7 +41,8 @@ type consumer struct {
 	// began is sent as of the stream's claim. If a claim is applied again after
 	// another's, this shows the stream that it did not send all since.
 	began   uint64
-	inDoubt []span
+	inDoubt doubts
+	tried   uint64 // its holders are done with the readings in doubt before it. It is 0 below the seventh level
 	// These two are set only from the fourth level on.
 	provisional bool // other shards may lack the name
 	unused      bool // confirmed is still where it began
@@ -62,21 +63,23 @@ type Registry struct {
 
 	Removed  Removed
 	Withheld Withheld
+	Exact    Exact
 }
 
 // New returns an empty registry for a feed.
 func New(end func() uint64) *Registry {
 	s := &Registry{end: end}
-	s.Withheld.of = s
+	s.Withheld.of, s.Exact.of = s, s
 	return s
 }
 
 func (c *consumer) oldestNeeded() uint64 {
 	oldest := c.confirmed
-	for _, list := range [][]span{c.inDoubt, c.withheld} {
-		if len(list) > 0 {
-			oldest = min(oldest, list[0].from)
-		}
+	if len(c.inDoubt) > 0 {
+		oldest = min(oldest, c.inDoubt[0].from)
+	}
+	if len(c.withheld) > 0 {
+		oldest = min(oldest, c.withheld[0].from)
 	}
 	return oldest
 }
@@ -105,8 +108,11 @@ func (s *Registry) withConsumer(name string, change func(*consumer) *control.Res
 	invariant.Assert(c.confirmed <= c.sent, "a consumer has confirmed more than it was sent")
 	s.raiseNeeded()
 	result := &control.Result{Confirmed: c.confirmed, Sent: c.sent, End: s.end(), Provisional: c.provisional, Unused: c.unused}
+	if s.Exact.begun {
+		result.Tried = new(c.tried)
+	}
 	for _, doubt := range c.inDoubt {
-		result.InDoubt = append(result.InDoubt, &api.Span{From: doubt.from, To: doubt.to})
+		result.InDoubt = append(result.InDoubt, &api.Span{From: doubt.from, To: doubt.to, Gap: doubt.gap})
 	}
 	result.InDoubt = append(result.InDoubt, s.Withheld.sparseSpans(c)...)
 	return result
@@ -244,33 +250,13 @@ func (s *Registry) Doubt(d *control.Doubt) *control.Result {
 			s.doubt(c, span{c.confirmed, to})
 			c.confirmed = to
 		}
-		for len(c.inDoubt) > api.SpansKeptApart {
-			c.inDoubt = joinNearest(c.inDoubt)
-		}
+		c.inDoubt = c.inDoubt.shortened(s.Exact.begun)
+		s.Exact.noteTried(c, min(d.GetTried(), c.confirmed))
 		return nil
 	})
 }
 
-// joinNearest joins the two spans that have the fewest readings between them. Those are still kept, as is all after the first span.
-func joinNearest(spans []span) []span {
-	nearest, gapBefore := 1, func(i int) uint64 { return spans[i].from - spans[i-1].to }
-	for i := 2; i < len(spans); i++ {
-		if gapBefore(i) < gapBefore(nearest) {
-			nearest = i
-		}
-	}
-	spans[nearest-1].to = spans[nearest].to
-	return slices.Delete(spans, nearest, nearest+1)
-}
-
-// doubt lists a span. Below the sixth level it joins the last one at the limit, and so lists the confirmed readings between them too.
-func (s *Registry) doubt(c *consumer, sp span) {
-	if n := len(c.inDoubt); n > 0 && c.inDoubt[n-1].to == sp.from {
-		c.inDoubt[n-1].to = sp.to
-		return
-	}
-	c.inDoubt = append(c.inDoubt, sp)
-}
+func (s *Registry) doubt(c *consumer, sp span) { c.inDoubt = c.inDoubt.add(sp) }
 
 func (c *consumer) awaitsSettling() bool {
 	return len(c.inDoubt) >= waitsAtSpans
@@ -295,16 +281,19 @@ func (s *Registry) Advance(a *control.Advance) *control.Result {
 // Settle takes spans off the list of those in doubt.
 func (s *Registry) Settle(settle *control.Settle) *control.Result {
 	return s.withConsumer(settle.Name, func(c *consumer) *control.Result {
-		plain, sparse, most := c.inDoubt, c.withheld, max(2*maxInDoubt, len(c.inDoubt)) // a longer list must be able to shrink
+		plain, sparse, most := slices.Clone(c.inDoubt), c.withheld, max(2*maxInDoubt, len(c.inDoubt)) // a longer list must be able to shrink
 		for _, done := range settle.Spans {
 			if done.Sparse {
 				sparse = without(sparse, done)
 			} else {
-				plain = without(plain, done)
+				plain = plain.without(done)
 			}
-			if len(plain) > most || len(sparse) > 2*maxInDoubt {
+			if len(plain) > most && !s.Exact.begun || len(sparse) > 2*maxInDoubt {
 				return control.Failure(codes.ResourceExhausted, "too many separate spans would be in doubt: settle whole ones")
 			}
+		}
+		if s.Exact.begun && len(plain) > len(c.inDoubt) {
+			plain = plain.shortened(true)
 		}
 		c.inDoubt, c.withheld = plain, slices.DeleteFunc(sparse, func(sp span) bool { return s.Withheld.count(sp) == 0 })
 		return nil
@@ -335,7 +324,7 @@ func (s *Registry) Lags() []*api.ConsumerLag {
 	for i, c := range s.consumers {
 		lags[i] = &api.ConsumerLag{Name: c.name, OldestNeeded: c.oldestNeeded(), Confirmed: c.confirmed, AwaitsSettling: c.awaitsSettling()}
 		for _, doubt := range c.inDoubt {
-			lags[i].InDoubt += doubt.to - doubt.from
+			lags[i].InDoubt += doubt.to - doubt.from - doubt.gap
 		}
 		for _, doubt := range c.withheld {
 			lags[i].InDoubt += s.Withheld.count(doubt)
@@ -356,13 +345,10 @@ func (s *Registry) Release(r *control.Release) *control.Result {
 			return errFenced
 		}
 		if last := len(c.inDoubt) - 1; last >= 0 && c.inDoubt[last].to == c.confirmed && r.From < c.confirmed {
-			c.confirmed = max(r.From, c.inDoubt[last].from)
-			c.inDoubt[last].to = c.confirmed
-			if c.inDoubt[last].from == c.confirmed {
-				c.inDoubt = c.inDoubt[:last]
-			}
+			c.inDoubt, c.confirmed = c.inDoubt.takeBack(r.From)
 		}
 		c.sent, c.stream = min(c.sent, max(r.GetFrom(), c.confirmed)), 0
+		c.tried = min(c.tried, c.sent)
 		return nil
 	})
 }
@@ -382,5 +368,6 @@ func (s *Registry) AssumeSent(claim *control.Claim) {
 func (s *Registry) AssumeAllSent() {
 	for _, c := range s.consumers {
 		c.sent, c.unused = s.end(), false
+		s.Exact.noteTried(c, c.sent) // only an operator has those sent again
 	}
 }

@@ -25,6 +25,13 @@ func newShard() *shard {
 	return s
 }
 
+func (s *Registry) spansOf(name string) (spans []span) {
+	for _, d := range s.consumer(name).inDoubt {
+		spans = append(spans, d.span)
+	}
+	return spans
+}
+
 // restart goes through an image.
 func (s *shard) restart() {
 	head := codec.Cursor{Data: s.AppendHead(codec.AppendFields(nil, s.Fields()...))}
@@ -192,7 +199,7 @@ func TestASubscriptionSendsNothingTwiceAndForgetsNothing(t *testing.T) {
 				}
 				inOffice = c.holder
 				for offset := range c.confirmed {
-					doubted := slices.ContainsFunc(c.inDoubt, func(d span) bool { return d.from <= offset && offset < d.to })
+					doubted := slices.ContainsFunc(c.inDoubt, func(d doubt) bool { return d.from <= offset && offset < d.to })
 					if !accounted[offset] && !doubted || doubted && offset < s.Needed() {
 						t.Fatalf("offset %d is lost: %+v", offset, c)
 					}
@@ -272,7 +279,7 @@ func TestReleasedReadingsGoToTheNextHolder(t *testing.T) {
 			}
 		}
 		s.Advance(advance) // held up on its way
-		if r := s.Claim(&control.Claim{Name: "c", Holder: holder + 2, Stream: 4}); r.Sent != test.next || !slices.Equal(s.consumer("c").inDoubt, test.inDoubt) {
+		if r := s.Claim(&control.Claim{Name: "c", Holder: holder + 2, Stream: 4}); r.Sent != test.next || !slices.Equal(s.spansOf("c"), test.inDoubt) {
 			t.Errorf("%s: the next holder got %v", name, r)
 		}
 	}

@@ -1,11 +1,13 @@
 package consumers
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/codec"
 )
 
 func TestAFullListOfDoubtsHasNoConfirmedReadingAndItsHolderWaits(t *testing.T) {
@@ -66,5 +68,87 @@ func TestATrickleOfDoubtsNeverStopsItsHolderAndNoneIsForgotten(t *testing.T) {
 		if !slices.ContainsFunc(spans, func(sp *api.Span) bool { return sp.From <= offset && offset < sp.To }) {
 			t.Fatalf("%d is no longer in doubt", offset)
 		}
+	}
+}
+
+// The list is compared with a flag for each reading.
+func TestALongListOfDoubtsHasNoConfirmedReading(t *testing.T) {
+	const readings = 200_000
+	random, s, inDoubt := rand.New(rand.NewPCG(1, 2)), newShard(), make([]bool, readings)
+	s.Exact.Begin()
+	s.readings = readings
+	holder := s.Register("c").Holder
+	s.Claim(&control.Claim{Name: "c", Holder: holder, Stream: 1})
+	for from := uint64(0); from < readings-40; {
+		c, to := s.consumer("c"), from+1+random.Uint64N(20)
+		c.inDoubt, c.confirmed, c.sent = c.inDoubt.add(span{from, to}).shortened(true), to, to // commands would take seconds, since each answer has the whole list
+		for ; from < to; from++ {
+			inDoubt[from] = true
+		}
+		from += 1 + random.Uint64N(20)
+	}
+	for range 20 {
+		settle := &control.Settle{Name: "c"}
+		for range 100 {
+			from := random.Uint64N(readings - 30)
+			to := from + random.Uint64N(30)
+			clear(inDoubt[from:to])
+			settle.Spans = append(settle.Spans, &api.Span{From: from, To: to})
+		}
+		if r := s.Settle(settle); r.Code != 0 || len(r.InDoubt) > api.SpansKeptApart {
+			t.Fatalf("a settlement has the code %d, and leaves %d spans", r.Code, len(r.InDoubt))
+		}
+	}
+	saved := codec.Cursor{Data: s.Exact.AppendHead(nil)}
+	s.restart()
+	s.Exact.Begin()
+	s.Exact.ReadHead(&saved)
+
+	listed, parts, count := make([]bool, readings), 0, uint64(0)
+	for rest := (&api.Span{To: readings}); ; {
+		page := s.Exact.Separate("c", rest)
+		if len(page) == 0 {
+			break
+		}
+		for _, sp := range page {
+			for offset := sp.From; offset < sp.To; offset++ {
+				listed[offset] = true
+			}
+			parts, count, rest.From = parts+1, count+sp.To-sp.From, sp.To
+		}
+	}
+	if !slices.Equal(listed, inDoubt) || parts < 2*api.SpansKeptApart || s.Lags()[0].InDoubt != count || s.Check() != nil {
+		t.Errorf("%d parts have %d readings, of %d that are counted: %v", parts, count, s.Lags()[0].InDoubt, s.Check())
+	}
+}
+
+func TestAReleaseTakesBackOnlyTheLastPartOfAJoinedSpan(t *testing.T) {
+	list, end := doubts{joined([]span{{1, 3}, {5, 7}, {9, 12}})}.takeBack(6)
+	if end != 9 || !slices.Equal(list[0].parts(), []span{{1, 3}, {5, 7}}) {
+		t.Errorf("it goes back to %d, and leaves %v", end, list)
+	}
+}
+
+func TestTheNextHolderLearnsHowFarTheDoubtsWereTried(t *testing.T) {
+	s := newShard()
+	s.readings = 100
+	holder := s.Register("c").Holder
+	s.Claim(&control.Claim{Name: "c", Holder: holder, Stream: 1})
+	s.Advance(&control.Advance{Name: "c", Holder: holder, Stream: 1, To: 10})
+	if r := s.Doubt(&control.Doubt{Name: "c", Holder: holder, To: 10, Tried: 5}); r.Tried != nil || len(s.Exact.AppendHead(nil)) > 0 {
+		t.Errorf("the sixth level has %v", r)
+	}
+	s.Exact.Begin()
+	s.Advance(&control.Advance{Name: "c", Holder: holder, Stream: 1, To: 90})
+	for _, step := range []struct{ tried, want uint64 }{{0, 10}, {30, 30}, {20, 30}, {80, 50}} {
+		if r := s.Doubt(&control.Doubt{Name: "c", Holder: holder, To: 50, Tried: step.tried}); r.GetTried() != step.want {
+			t.Errorf("told %d, it has %d", step.tried, r.GetTried())
+		}
+	}
+	if r := s.Claim(&control.Claim{Name: "c", Holder: holder + 1, Stream: 2}); r.GetTried() != 50 {
+		t.Errorf("the next holder gets %v", r)
+	}
+	if s.AssumeAllSent(); s.Get("c").GetTried() != 100 {
+		t.Error("a restore's doubts would be sent unasked")
 	}
 }

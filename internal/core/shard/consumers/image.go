@@ -32,7 +32,7 @@ func (s *Registry) ReadHead(c *codec.Cursor) {
 	c.Counted(func() {
 		one := &consumer{name: string(c.Small())}
 		c.Words(one.fields()...)
-		c.Counted(func() { one.inDoubt = append(one.inDoubt, span{c.U64(), c.U64()}) })
+		c.Counted(func() { one.inDoubt = append(one.inDoubt, doubt{span: span{c.U64(), c.U64()}}) })
 		s.consumers = append(s.consumers, one)
 	})
 }
@@ -79,7 +79,9 @@ func (s *Registry) Check() error {
 		}
 		places := []uint64{s.needed}
 		for _, doubt := range c.inDoubt {
-			places = append(places, doubt.from, doubt.to)
+			for _, part := range doubt.parts() {
+				places = append(places, part.from, part.to)
+			}
 		}
 		if places = append(places, c.confirmed, c.sent, s.end()); !slices.IsSorted(places) {
 			return fmt.Errorf("the needed position, and consumer %q's spans in doubt, confirmed, sent and end are out of order: %v", c.name, places)

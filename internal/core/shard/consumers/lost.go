@@ -16,6 +16,7 @@ func (s *Registry) NoteRestore() { s.restoredAt = s.end() }
 func (s *Registry) AssumeSentBefore(name string, fork uint64) uint64 {
 	c := s.consumer(name)
 	c.sent = max(c.sent, fork, s.restoredAt)
+	s.Exact.noteTried(c, c.sent)
 	return c.sent
 }
 

@@ -29,7 +29,7 @@ func TestOnlyAHolderWhoseClaimWasLostIsReinstated(t *testing.T) {
 		claim := &control.Claim{Name: "c", Holder: c.holder, Stream: 2, Handled: &c.handled, Keeps: true}
 		s.Reinstate(claim, fork)
 		code := codes.Code(s.Claim(claim).Code)
-		if got := fmt.Sprint(code, s.consumer("c").inDoubt, s.consumer("c").sent); got != c.want || s.Check() != nil {
+		if got := fmt.Sprint(code, s.spansOf("c"), s.consumer("c").sent); got != c.want || s.Check() != nil {
 			t.Errorf("%+v gave %q, %v", c, got, s.Check())
 		}
 	}
