@@ -30,8 +30,8 @@ type Report []byte
 
 const (
 	// HeaderBytes is the size of a Report before its frame.
-	HeaderBytes = 41
-	hasRadio    = 0x04
+	HeaderBytes   = 41
+	hasRadio      = 0x04
 	timeUncertain = 0x08
 	// So does late.
 	late = 0x80

@@ -38,7 +38,6 @@ const (
 	// beginning has no readings. It keeps the time of a session's counter 0 in sinceMs, once that is known, for notes that come later.
 	beginning
 
-
 	// beforeOther are like inSession, and were counted when another session of the meter was heard. The beat has moved on to that.
 	beforeOther
 	// betweenOthers are those of a session that has had no reading. Only hearings clear them.
