@@ -890,7 +890,9 @@ type Beacon struct {
 	// Those of the peers that it hears itself.
 	HearsRelieved []*HeardRelief `protobuf:"bytes,52,rep,name=hears_relieved,json=hearsRelieved,proto3" json:"hears_relieved,omitempty"`
 	// The peers whose answers come so late that they may be unable to say so themselves.
-	FindsLate     []uint32 `protobuf:"varint,53,rep,packed,name=finds_late,json=findsLate,proto3" json:"finds_late,omitempty"`
+	FindsLate []uint32 `protobuf:"varint,53,rep,packed,name=finds_late,json=findsLate,proto3" json:"finds_late,omitempty"`
+	// It can look up wanted copies for every shard that is placed on it.
+	IndexReady    bool `protobuf:"varint,60,opt,name=index_ready,json=indexReady,proto3" json:"index_ready,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1105,6 +1107,13 @@ func (x *Beacon) GetFindsLate() []uint32 {
 		return x.FindsLate
 	}
 	return nil
+}
+
+func (x *Beacon) GetIndexReady() bool {
+	if x != nil {
+		return x.IndexReady
+	}
+	return false
 }
 
 type HeardRelief struct {
@@ -1886,7 +1895,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x03day\x18\x01 \x01(\rR\x03day\x12!\n" +
 	"\ras_of_unix_ms\x18\x02 \x01(\x03R\n" +
 	"asOfUnixMs\x120\n" +
-	"\baccounts\x18\x03 \x01(\v2\x14.reweave.v1.AccountsR\baccounts\"\xd6\a\n" +
+	"\baccounts\x18\x03 \x01(\v2\x14.reweave.v1.AccountsR\baccounts\"\xf7\a\n" +
 	"\x06Beacon\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12.\n" +
 	"\x05leads\x18\x02 \x03(\v2\x18.reweave.control.v1.LeadR\x05leads\x12\x14\n" +
@@ -1920,7 +1929,9 @@ const file_peer_proto_rawDesc = "" +
 	"\x06relief\x183 \x01(\v2\x12.reweave.v1.ReliefR\x06relief\x12F\n" +
 	"\x0ehears_relieved\x184 \x03(\v2\x1f.reweave.control.v1.HeardReliefR\rhearsRelieved\x12\x1d\n" +
 	"\n" +
-	"finds_late\x185 \x03(\rR\tfindsLateB\x16\n" +
+	"finds_late\x185 \x03(\rR\tfindsLate\x12\x1f\n" +
+	"\vindex_ready\x18< \x01(\bR\n" +
+	"indexReadyB\x16\n" +
 	"\x14_backlog_afforded_msB\x12\n" +
 	"\x10_backlog_pack_msB\x0e\n" +
 	"\f_cpu_wait_us\"M\n" +

@@ -110,6 +110,19 @@ func TestALargeClusterAsksForASenderAtOnceAndSearchesIfNobodyKnows(t *testing.T)
 	}
 }
 
+func TestACopyIsAdvertisedAgainOnlyIfItsListMayHaveBeenLost(t *testing.T) {
+	run(t, func(t *testing.T, r *rig) {
+		r.large.Store(true)
+		r.hear(1, r.wrecked())
+		for reroutes, want := range []int32{1, 2} {
+			r.reroutes.Store(uint32(reroutes))
+			if r.wait(1500 * time.Millisecond); r.advertised.Load() != want {
+				t.Errorf("after %d changes of the ways it was advertised %d times", reroutes, r.advertised.Load())
+			}
+		}
+	})
+}
+
 func TestABusyPoolRepairsWhatIsCheapFirstAndDropsNoFullSearch(t *testing.T) {
 	run(t, func(t *testing.T, r *rig) {
 		const copies = 1500

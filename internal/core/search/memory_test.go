@@ -45,7 +45,7 @@ func flood(t *testing.T, readingLen, transmissions int) {
 	pool, work := newPool(search.Config{
 		Format: format, Shards: shardmap.Even(shards).Fixed, Node: 1, Workers: 1,
 		Try: func(int, *control.Candidates, func([]byte)) {}, Resolve: func(int, *control.Resolution) {},
-		Seek: func(*control.Stray) bool { return false }, Predicts: func() bool { return false }, SeekElsewhere: func(*control.Stray) {},
+		Seek: func(*control.Stray) bool { return false }, Predicts: func() bool { return false },
 		Gatherer: func(uint64) uint32 { return 1 }, Level: func() admit.Level { return admit.Calm },
 		Searched: func(string, time.Duration) {}, Dropped: func() {},
 	})

@@ -84,10 +84,8 @@ func (w *Worker) identifyPlain() trellis.Identity {
 // searchPlain is search for plain frames.
 func (w *Worker) searchPlain() {
 	who := w.identifyPlain()
-	for i := 0; i < len(w.unsought) && !who.Certain; i++ {
-		if c := w.unsought[i]; !w.cfg.Seek(w.stray(c)) && w.partial() && !c.foreign() {
-			w.cfg.Advertise(w.stray(c))
-		}
+	if !who.Certain {
+		w.seek()
 	}
 	w.senderKnown = who.Certain
 	early := w.lane != plainLane

@@ -57,14 +57,14 @@ type Copy struct {
 	serial  serial
 	addr    frame.NwkAddr // that it shows
 	// referredTo is the address whose leader was last asked about it, if it is referred.
-	referredTo frame.NwkAddr
-	sentTo     uint32 // the node that has it as a stray; no node is 0
-	sentAfter  uint32 // so many Reroutes
+	referredTo                 frame.NwkAddr
+	sentTo                     uint32 // the node that has it as a stray; no node is 0
+	sentAfter, advertisedAfter uint32 // so many Reroutes
 	// A copy with a vote is searched. One without is a report sent again, or one
 	// too many, and only shares the verdict. A fresh one brought new bytes.
 	votes, fresh bool
 	unmatched    bool // it has yet to be compared with history
-	soughtAfar   bool
+	advertised   bool
 	source       bool // a frame whose tag holds was rebuilt from it, more than from any other
 	referred     bool
 	sampled      bool // it may become a lesson
@@ -97,11 +97,9 @@ type Config struct {
 	Gatherer  func(channel uint64) uint32
 	SendStray func(to uint32, stray *control.Stray)
 	// Seek looks a copy up in this node's index of senders, and refers it to their
-	// shards, if it finds any. SeekElsewhere has other nodes do so, if they may know more.
-	Seek          func(stray *control.Stray) (referred bool)
-	SeekElsewhere func(stray *control.Stray)
-	// Partial, if set, reports whether the node holds only some of the shards. Advertise is then the cheap
-	// SeekElsewhere that comes first: each other node looks only among the shards that it leads.
+	// shards, if it finds any.
+	Seek func(stray *control.Stray) (referred bool)
+	// Partial, if set, reports whether other nodes know of shards that this one does not. Advertise has them look a copy up.
 	Partial   func() bool
 	Advertise func(stray *control.Stray)
 	// Predicts reports whether any readings have proved predictable.

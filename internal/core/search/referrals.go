@@ -115,20 +115,25 @@ func (w *Worker) identify() (putOff bool) {
 	if w.pick(w.picker.PickNear) {
 		return false
 	}
-	referred, advertised := false, false
-	for _, c := range w.unsought {
-		if w.cfg.Seek(w.stray(c)) {
-			referred = true
-		} else if w.partial() && !c.foreign() {
-			w.cfg.Advertise(w.stray(c))
-			advertised = true
-		}
-	}
-	if w.lane == quickLane && !w.match.Found() && (referred || (advertised || !w.calm()) && w.historyKnowsBetter()) {
+	referred := w.seek()
+	if w.lane == quickLane && !w.match.Found() && (referred || (len(w.advertised) > 0 || !w.calm()) && w.historyKnowsBetter()) {
 		return true
 	}
 	w.pick(w.picker.Pick)
 	return false
+}
+
+// seek looks up the copies that have not been, here or else on other nodes. It reports whether this node has referred any.
+func (w *Worker) seek() (referred bool) {
+	for _, c := range w.unsought {
+		if w.cfg.Seek(w.stray(c)) {
+			referred = true
+		} else if w.partial() && !c.foreign() {
+			w.advertised, w.advertisedAfter = append(w.advertised, c), w.reroutes()
+			w.cfg.Advertise(w.stray(c))
+		}
+	}
+	return referred
 }
 
 // pick betters the match if it can, and reports whether that is then certain.

@@ -128,7 +128,7 @@ func (r *rig) locked(f func()) {
 func (r *rig) config(node uint32) search.Config {
 	return search.Config{
 		Format: format, Shards: shardmap.Even(shards).Fixed, Node: node + 1, Workers: 1, Try: r.try, Resolve: r.resolve, Refer: r.refer, Level: func() admit.Level { return admit.Level(r.level.Load()) },
-		Seek: func(*control.Stray) bool { return false }, Predicts: r.predicts.Load, SeekElsewhere: func(*control.Stray) {},
+		Seek: func(*control.Stray) bool { return false }, Predicts: r.predicts.Load,
 		Lengths: func() frame.Lengths { return *r.lengths.Load() }, Arrivals: r.arrivals,
 		Reroutes: r.reroutes.Load, Partial: r.large.Load, Advertise: func(*control.Stray) { r.advertised.Add(1) },
 		Gatherer: func(uint64) (to uint32) {

@@ -103,9 +103,10 @@ func (p *Pool) sendStrays(now time.Duration) {
 		case p.claim(c):
 			p.strays.push(now+patience, c)
 		default:
-			if c.fresh && !c.foreign() && !c.soughtAfar && !c.group.certain() {
-				c.soughtAfar = true
-				p.cfg.SeekElsewhere(p.stray(c))
+			// The index here may have named a stranger, or the list may have been lost.
+			if c.fresh && !c.foreign() && !c.group.certain() && p.partial() && (!c.advertised || c.advertisedAfter != p.reroutes()) {
+				c.advertised, c.advertisedAfter = true, p.reroutes()
+				p.cfg.Advertise(p.stray(c))
 			}
 			p.sendStray(c)
 			// Those that look foreign are mostly noise, so they leave the others room, and make no second pass owed.

@@ -12,18 +12,20 @@ import (
 // task is a job with all that its search needs of the group, so that it takes no lock.
 type task struct {
 	job
-	prior       *repair.DamagePrior
-	blind       bool // it is worth a search with no sender
-	referred    bool
-	match       *infer.Match // the search may better it
-	senders     []infer.Sender
-	unsought    []*Copy // those not yet looked up in the index of senders
-	voters      []*Copy
-	account     *account // that pays for it, if it is priced and made
-	skipped     bool     // once done: it was not worth its price
-	putOff      bool     // once done: it only looked for the sender
-	senderKnown bool     // once done: see group
-	likely      bool     // once done: it gave a candidate that will probably hold
+	prior           *repair.DamagePrior
+	blind           bool // it is worth a search with no sender
+	referred        bool
+	match           *infer.Match // the search may better it
+	senders         []infer.Sender
+	unsought        []*Copy // those not yet looked up in the index of senders
+	advertised      []*Copy // once done: those among them that other nodes were asked about, after so many Reroutes
+	advertisedAfter uint32
+	voters          []*Copy
+	account         *account // that pays for it, if it is priced and made
+	skipped         bool     // once done: it was not worth its price
+	putOff          bool     // once done: it only looked for the sender
+	senderKnown     bool     // once done: see group
+	likely          bool     // once done: it gave a candidate that will probably hold
 }
 
 // prepare fills an empty task. p.mu must be held.
@@ -86,8 +88,9 @@ func (h *hand) removeDone(yield func(*task) bool) {
 		t := h.at(0)
 		clear(t.senders) // they hold keys
 		clear(t.unsought)
+		clear(t.advertised)
 		clear(t.voters)
-		*t = task{senders: t.senders[:0], unsought: t.unsought[:0], voters: t.voters[:0]}
+		*t = task{senders: t.senders[:0], unsought: t.unsought[:0], advertised: t.advertised[:0], voters: t.voters[:0]}
 		h.first, h.done, h.held = h.first+1, h.done-1, h.held-1
 	}
 	if h.held == 0 {

@@ -133,6 +133,9 @@ func (w *Worker) exchange() {
 // giveBack notes what each search gave and queues the next.
 func (w *Worker) giveBack() {
 	for t := range w.hand.removeDone {
+		for _, c := range t.advertised {
+			c.advertised, c.advertisedAfter = true, t.advertisedAfter
+		}
 		g := t.copy.group
 		if t.match.Found() {
 			g.match = betterMatch(g.match, t.match)

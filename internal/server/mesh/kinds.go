@@ -10,7 +10,7 @@ const (
 	Topology // api.Topology, to a peer whose beacon shows an older one
 	Stray    // control.Stray
 	Gathered // the sender has sent all of this pulse's reports; its time in Unix nanoseconds (8), and its pulse.gear (1)
-	Seek     // control.Stray, to be looked up in the index of senders
+	Seek     // control.Stray, to be looked up in the index of senders; only release 0.7 sends it
 	Wanted   // a pulse's copies whose senders are unknown; see searcher/wanted.go
 	Relayed  // a message that goes round a cut link; see routing/reach.go
 )

@@ -29,13 +29,13 @@ type Node struct {
 	led      accruer
 	health   atomic.Pointer[health.Report]
 
-	refused       map[api.RefusalReason]prometheus.Counter
-	ack, resolve  prometheus.Histogram
-	standstill    prometheus.Histogram
-	searches      *prometheus.CounterVec
-	searchSeconds *prometheus.CounterVec
-	dropped       prometheus.Counter
-	fsync         prometheus.Gauge
+	refused           map[api.RefusalReason]prometheus.Counter
+	ack, resolve      prometheus.Histogram
+	standstill        prometheus.Histogram
+	searches          *prometheus.CounterVec
+	searchSeconds     *prometheus.CounterVec
+	dropped, lookedUp prometheus.Counter
+	fsync             prometheus.Gauge
 }
 
 // New returns the instruments of the node that status describes. It does not
@@ -65,6 +65,8 @@ func New(status func() *api.NodeStatus) *Node {
 		Name: "reweave_search_seconds_total", Help: "Time spent in repair searches."}, []string{"effort"})
 	n.dropped = with.NewCounter(prometheus.CounterOpts{
 		Name: "reweave_searches_dropped_total", Help: "Repair searches left out for lack of time."})
+	n.lookedUp = with.NewCounter(prometheus.CounterOpts{
+		Name: "reweave_wanted_copies_total", Help: "Copies whose senders other nodes have asked this one to look up."})
 	n.fsync = with.NewGauge(prometheus.GaugeOpts{
 		Name: "reweave_fsync_seconds", Help: "Recent average time of the log's fsync."})
 	return n
@@ -130,6 +132,9 @@ func (n *Node) WatchPlainRepair(trials func() (earned, expected, charged float64
 		Name: "reweave_received_crcs_dropped_total", Help: "Damaged reports whose received CRC was not used, since their station's values are unproved or wrong."},
 		func() float64 { return float64(crcsDropped()) })
 }
+
+// LookedUp counts the copies in a peer's list of wanted ones.
+func (n *Node) LookedUp(copies int) { n.lookedUp.Add(float64(copies)) }
 
 // SearchDropped counts a search that was left out.
 func (n *Node) SearchDropped() { n.dropped.Inc() }

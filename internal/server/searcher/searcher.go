@@ -42,10 +42,11 @@ type Searcher struct {
 // New fills in the functions that cfg lacks.
 func New(node Node, cfg search.Config) *Searcher {
 	s := &Searcher{node: node, due: loop.NewBell(), late: loop.NewBell()}
+	s.wanted.asks.Store(new([]ask))
 	cfg.Now, cfg.Wake, cfg.Level = s.node.Process.Now, func() { loop.Signal(s.due) }, s.node.Intake.Level
 	cfg.Try, cfg.Resolve, cfg.Gatherer, cfg.SendStray = s.try, s.node.Router.Resolve, s.node.Router.Gatherer, s.sendStray
-	cfg.Seek, cfg.SeekElsewhere, cfg.Refer, cfg.Arrivals = s.Seek, s.seekElsewhere, s.refer, arrivals.Within(cfg.MaxBytes/8)
-	cfg.Partial, cfg.Advertise, cfg.Reroutes = s.wanted.partial.Load, s.advertise, s.node.Router.Reroutes
+	cfg.Seek, cfg.Refer, cfg.Arrivals = s.Seek, s.refer, arrivals.Within(cfg.MaxBytes/8)
+	cfg.Partial, cfg.Advertise, cfg.Reroutes = s.wanted.partial, s.advertise, s.node.Router.Reroutes
 	cfg.Predicts, cfg.Lengths = s.node.Historian.Predicts, s.node.Intake.Lengths
 	cfg.Searched, cfg.Dropped = s.node.Metrics.Searched, s.node.Metrics.SearchDropped
 	s.cfg, s.pool = cfg, search.New(cfg)

@@ -17,24 +17,33 @@ import (
 )
 
 // A copy with a damaged address may be from a meter of any shard, and a node of a large cluster holds
-// few of them. So once a pulse it sends every peer one list of the copies whose senders it does not know.
-// A peer looks only for the shards that it leads. A copy is then referred once and not three times, the
-// referral crosses no network, and the reading comes as soon as it would on three nodes.
+// few of them. So once a pulse it sends one list of the copies whose senders it does not know, to peers that cover the other shards.
+// Each looks only for the shards that it is asked about, so that a copy is referred once.
 //
 // A mesh.Wanted is any number of these, little-endian:
 //
 //	| shard that holds the copy (4) | its number there (8) | size of the rest (2) | report | epoch (4) | seconds waited (4) |
-const wantedHeader, wantedAge = 14, 8
+//
+// It ends with a header whose size is listEnd, and the shardSet that its receiver is asked about.
+// A node of release 0.7 takes that for a copy that is cut short. It sends no such end, and means the shards that the receiver leads.
+const wantedHeader, wantedAge, listEnd = 14, 8, 0xffff
 
 // mostWanted bytes make a list that goes without waiting for the pulse.
 const mostWanted = 64 << 10
 
 // wanted is the list for the next pulse.
 type wanted struct {
-	mu   sync.Mutex
-	list []byte
-	// partial says that the node holds only some of the shards, as of the last pulse.
-	partial atomic.Bool
+	mu      sync.Mutex
+	list    []byte
+	asks    atomic.Pointer[[]ask] // as of the last Review
+	covered []holders             // by those; only Review uses it
+}
+
+// partial reports whether peers know of shards that this node cannot answer for.
+func (w *wanted) partial() bool { return len(*w.asks.Load()) > 0 }
+
+func appendEnd(list []byte, shards shardSet) []byte {
+	return append(binary.LittleEndian.AppendUint16(append(list, make([]byte, wantedHeader-2)...), listEnd), shards...)
 }
 
 func appendWanted(list []byte, stray *control.Stray) []byte {
@@ -52,10 +61,14 @@ type wantedCopy struct {
 	age    record.Age
 }
 
-// parseWanted returns a list's copies, up to any that is malformed.
-func parseWanted(list []byte) (copies []wantedCopy) {
+// parseWanted returns a list's copies, up to any that is malformed, and its shards if it names any.
+func parseWanted(list []byte) (copies []wantedCopy, shards shardSet) {
 	for le := binary.LittleEndian; len(list) >= wantedHeader; {
-		end := wantedHeader + int(le.Uint16(list[12:]))
+		size := int(le.Uint16(list[12:]))
+		if size == listEnd {
+			return copies, list[wantedHeader:]
+		}
+		end := wantedHeader + size
 		if end > len(list) {
 			break
 		}
@@ -65,7 +78,7 @@ func parseWanted(list []byte) (copies []wantedCopy) {
 		}
 		list = list[end:]
 	}
-	return copies
+	return copies, nil
 }
 
 func (s *Searcher) advertise(stray *control.Stray) {
@@ -80,26 +93,36 @@ func (s *Searcher) advertise(stray *control.Stray) {
 
 // SendWanted passes on the copies that have been advertised. It is due once a pulse.
 func (s *Searcher) SendWanted() {
-	s.wanted.partial.Store(s.node.Historian.Replicas() < len(s.cfg.Shards().Live()))
 	s.wanted.mu.Lock()
 	defer s.wanted.mu.Unlock()
-	if len(s.wanted.list) > 0 {
-		s.askPeers(mesh.Wanted, s.wanted.list)
-		s.wanted.list = s.wanted.list[:0]
+	size := len(s.wanted.list)
+	if size == 0 {
+		return
 	}
+	for _, a := range *s.wanted.asks.Load() {
+		s.wanted.list = appendEnd(s.wanted.list[:size], a.shards)
+		s.node.Router.Enclose(a.peer, mesh.Wanted, s.wanted.list)
+	}
+	s.wanted.list = s.wanted.list[:0]
 }
 
-// HearWanted refers each copy of a peer's list to any shard, led here, that has delivered its frame or expects it.
+// HearWanted refers each copy of a peer's list to any shard, of those asked about, that has delivered its frame or expects it.
 func (s *Searcher) HearWanted(list []byte) {
-	for copies := range slices.Chunk(parseWanted(list), lookUpAtOnce) {
-		s.lookUp(copies)
+	copies, shards := parseWanted(list)
+	asked := shards.has
+	if shards == nil {
+		asked = s.node.Router.Leads
+	}
+	s.node.Metrics.LookedUp(len(copies))
+	for some := range slices.Chunk(copies, lookUpAtOnce) {
+		s.lookUp(some, asked)
 	}
 }
 
 // lookUpAtOnce copies have their cache misses overlap.
 const lookUpAtOnce = 16
 
-func (s *Searcher) lookUp(copies []wantedCopy) {
+func (s *Searcher) lookUp(copies []wantedCopy, asked func(shard int) bool) {
 	index, lengths := s.node.Historian.Index, s.node.Intake.Lengths()
 	hashes, queries := make([]uint64, 0, 2*lookUpAtOnce), make([]history.Query, 0, 16*lookUpAtOnce)
 	var ends [lookUpAtOnce + 1]int // of each copy's queries
@@ -122,7 +145,7 @@ func (s *Searcher) lookUp(copies []wantedCopy) {
 			senders = append(senders, addr)
 		}
 		for _, addr := range senders {
-			if s.node.Router.Leads(s.cfg.Shards().OfAddr(addr)) {
+			if asked(s.cfg.Shards().OfAddr(addr)) {
 				s.refer(&control.Stray{Shard: c.shard, Held: c.held, Report: c.report, Sender: uint32(addr), WaitedS: c.age.WaitedS, Epoch: uint32(c.age.Epoch)})
 			}
 		}

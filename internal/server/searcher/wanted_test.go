@@ -28,7 +28,7 @@ func TestAListThatIsCutShortGivesItsWholeCopies(t *testing.T) {
 		if size == end+wantedHeader+len(reports[whole])+wantedAge {
 			whole, end = whole+1, size
 		}
-		copies := parseWanted(list[:size])
+		copies, _ := parseWanted(list[:size])
 		if len(copies) != whole {
 			t.Fatalf("%d bytes give %d copies, want %d", size, len(copies), whole)
 		}
@@ -40,13 +40,30 @@ func TestAListThatIsCutShortGivesItsWholeCopies(t *testing.T) {
 	}
 }
 
+func TestAListNamesItsShardsUnlessItIsOfTheLastRelease(t *testing.T) {
+	list, _ := listOf(55, 64)
+	if _, shards := parseWanted(list); shards != nil {
+		t.Errorf("a list with no end names %v", shards)
+	}
+	var asked shardSet
+	asked.add(3)
+	asked.add(1000)
+	copies, shards := parseWanted(appendEnd(list, asked))
+	if len(copies) != 2 || !shards.has(3) || !shards.has(1000) || shards.has(4) || shards.has(5000) {
+		t.Errorf("it has %d copies, and the shards %x", len(copies), shards)
+	}
+}
+
 // FuzzWanted reads of each copy what a look-up does.
 func FuzzWanted(f *testing.F) {
 	list, _ := listOf(55, 1, 64)
 	f.Add(list)
+	f.Add(appendEnd(list, shardSet{5}))
 	index, delivered, format := history.NewIndex(), arrivals.New(), frame.Default()
 	f.Fuzz(func(t *testing.T, list []byte) {
-		for _, c := range parseWanted(list) {
+		copies, shards := parseWanted(list)
+		shards.has(len(list))
+		for _, c := range copies {
 			if found := search.Addresses(index, frame.Lengths{format.ReadingLen()}, c.report); len(found) > 0 {
 				t.Errorf("an empty index knows %v", found)
 			}

@@ -41,6 +41,8 @@ type Node struct {
 	Memory       uint64 // the machine's, or 0
 	Cores        int
 	CPUTime      func() time.Duration // may be nil
+	// ReviewSearch is searcher.Searcher.Review.
+	ReviewSearch func(*api.Topology, map[uint32]*control.Beacon) (ready bool)
 
 	Layout   *layout.Layout
 	Mesh     *mesh.Mesh
@@ -115,7 +117,7 @@ func (w *Watcher) tick(ctx context.Context) {
 	b.Open, b.Unfit, b.Relief = a.Door == fitness.Open && !a.Relief.Aside(), a.Unfit != "", a.Relief.Proto()
 	b.Prefixes, b.MostReplicas, b.MemoryFull, b.MemoryBytes = w.Replicas.Prefixes(), w.MostReplicas(), w.MemoryFull(), w.Memory
 	b.HearsFit, b.HearsUnfit, b.HearsRelieved = fitness.Heard(o.Alive)
-	b.FindsLate = a.FindsLate()
+	b.FindsLate, b.IndexReady = a.FindsLate(), w.ReviewSearch(top, o.Alive)
 
 	b.CloseLots = w.Intake.Decision().CloseLots
 	wishes := []uint32{b.CloseLots}

@@ -65,7 +65,7 @@ func newNode(ms *meters, pace float64, reports int, o observer) *node {
 		Try: n.sendCandidates, Resolve: n.sendResolution, Seek: n.seek, Refer: n.sendReferral,
 		Now:      func() time.Duration { return n.now },
 		Searched: func(effort string, _ time.Duration) { n.late = effort != "quick" },
-		Gatherer: func(uint64) uint32 { return self }, SeekElsewhere: func(*control.Stray) {},
+		Gatherer: func(uint64) uint32 { return self },
 		Predicts: func() bool { return n.history.predicts },
 		Level:    func() admit.Level { return admit.Calm }, Wake: func() {}, Dropped: func() {},
 	})
