@@ -3,6 +3,7 @@ package frame
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 )
 
 // maxField is how many bits one unaligned word holds.
@@ -85,6 +86,18 @@ func (p *piece) put(frame []byte, x uint64) {
 
 // gather appends the field to dst.
 func (s selection) gather(dst, frame []byte) []byte {
+	if !nativeExtract || len(s) == 0 {
+		return s.gatherPortably(dst, frame)
+	}
+	last := &s[len(s)-1]
+	start, size := len(dst), int(last.fieldAt+last.width+7)/8
+	dst = slices.Grow(dst, size)[:start+size]
+	_ = frame[last.frameByte+7]
+	extractBytes(s, &frame[0], &dst[start])
+	return dst
+}
+
+func (s selection) gatherPortably(dst, frame []byte) []byte {
 	var word uint64
 	var filled uint
 	for i := range s {
@@ -109,7 +122,15 @@ func (s selection) scatter(frame []byte, field *bitString) {
 }
 
 // number returns a field of at most 64 bits.
-func (s selection) number(frame []byte) (value uint64) {
+func (s selection) number(frame []byte) uint64 {
+	if !nativeExtract || len(s) == 0 {
+		return s.numberPortably(frame)
+	}
+	_ = frame[s[len(s)-1].frameByte+7]
+	return extractNumber(s, &frame[0])
+}
+
+func (s selection) numberPortably(frame []byte) (value uint64) {
 	for i := range s {
 		value |= s[i].get(frame) << s[i].fieldAt
 	}

@@ -14,3 +14,14 @@ func crc32c(register uint32, data []byte) uint32
 //
 //go:noescape
 func sumColumns(columns [][8]uint64, frame []byte) uint64
+
+// AMD's processors before Zen 3 take hundreds of cycles for a PEXT. None of those has AVX-512.
+var nativeExtract = cpu.X86.HasBMI2 && cpu.X86.HasAVX512F
+
+// extractNumber is selection.number, and extractBytes is selection.gather into just enough room. Neither takes an empty selection.
+//
+//go:noescape
+func extractNumber(s selection, frame *byte) uint64
+
+//go:noescape
+func extractBytes(s selection, frame, dst *byte)

@@ -1,6 +1,7 @@
 //go:build !purego
 
 #include "textflag.h"
+#include "go_asm.h"
 
 // The standard library has this too, but makes its argument escape to the heap.
 //
@@ -58,4 +59,69 @@ test:
 	VMOVQ         X0, AX
 	MOVQ          AX, ret+48(FP)
 	VZEROUPPER
+	RET
+
+// PIECE leaves in DX the bits of the piece at DI, of the frame at SI. It spoils BX and CX.
+#define PIECE \
+	MOVQ  piece_frameByte(DI), BX; \
+	MOVQ  piece_shift(DI), CX; \
+	SHRXQ CX, (SI)(BX*1), DX; \
+	PEXTQ piece_mask(DI), DX, DX
+
+// func extractNumber(s selection, frame *byte) uint64
+TEXT ·extractNumber(SB), NOSPLIT, $0-40
+	MOVQ s_base+0(FP), DI
+	MOVQ s_len+8(FP), R8
+	MOVQ frame+24(FP), SI
+	XORL AX, AX
+
+next:
+	PIECE
+	MOVQ  piece_fieldAt(DI), CX
+	SHLXQ CX, DX, DX
+	ORQ   DX, AX
+	ADDQ  $piece__size, DI
+	DECQ  R8
+	JGT   next
+	MOVQ  AX, ret+32(FP)
+	RET
+
+// func extractBytes(s selection, frame, dst *byte)
+TEXT ·extractBytes(SB), NOSPLIT, $0-40
+	MOVQ s_base+0(FP), DI
+	MOVQ s_len+8(FP), R8
+	MOVQ frame+24(FP), SI
+	MOVQ dst+32(FP), R9
+	XORL AX, AX         // the word that is being filled
+	XORL R10, R10       // how many bits it has
+
+next:
+	PIECE
+	SHLXQ R10, DX, BX
+	ORQ   BX, AX
+	MOVQ  piece_width(DI), CX
+	ADDQ  CX, R10
+	CMPQ  R10, $64
+	JLT   step
+	MOVQ  AX, (R9)
+	ADDQ  $8, R9
+	SUBQ  $64, R10
+	SUBQ  R10, CX
+	SHRXQ CX, DX, AX
+
+step:
+	ADDQ $piece__size, DI
+	DECQ R8
+	JGT  next
+
+tail:
+	TESTQ R10, R10
+	JLE   done
+	MOVB  AX, (R9)
+	INCQ  R9
+	SHRQ  $8, AX
+	SUBQ  $8, R10
+	JMP   tail
+
+done:
 	RET
