@@ -2,6 +2,7 @@ package repair
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"math/bits"
 	"sync"
@@ -63,7 +64,7 @@ func (o Original) HasCopy(heard []byte, c Circumstances) bool {
 
 // KinshipOf says whether heard is a copy of o. Nothing else decides that.
 func (o Original) KinshipOf(heard []byte, c Circumstances) Kinship {
-	if bytes.Equal(heard, o.Frame) {
+	if bytes.Equal(heard, o.Frame) || o.leastTagEvidence(heard) >= certain {
 		return Proved
 	}
 	switch tag := o.TagEvidence(heard); {
@@ -144,6 +145,25 @@ func (o Original) TagEvidence(heard []byte) float32 {
 	return evidence(heard, o.Frame, &mic)
 }
 
+// leastTagEvidence never exceeds TagEvidence, and takes a fraction of its time. It scores only the division
+// that has all from the first wrong byte to the last garbled, and the rest whole. That suffices for most copies with one burst.
+func (o Original) leastTagEvidence(heard []byte) float32 {
+	le, n := binary.LittleEndian, len(heard)
+	if n != len(o.Frame) || n < 8 || o.Profile.IsStandard() {
+		return -math.MaxFloat32
+	}
+	from, to := n, 0
+	for next := 0; next < n; next += 8 {
+		at := min(next, n-8)
+		if wrong := le.Uint64(heard[at:]) ^ le.Uint64(o.Frame[at:]); wrong != 0 {
+			from, to = min(from, at+bits.TrailingZeros64(wrong)/8), at+8-bits.LeadingZeros64(wrong)/8
+		}
+	}
+	before := &fieldsOf(o.layout()).tagBefore
+	whole := int(before[from] + before[n] - before[max(from, to)])
+	return float32(startGarbled+n*stay+2*change+whole*wholeEqual) / 1000
+}
+
 // layout is for any profile. That of a full frame takes all of its cargo for the reading.
 func (o Original) layout() *frame.Layout {
 	switch o.Profile {
@@ -189,7 +209,10 @@ func (o Original) markCipher(m *bitMask) {
 }
 
 // fields are a layout's bits that count.
-type fields struct{ tag, cipher bitMask }
+type fields struct {
+	tag, cipher bitMask
+	tagBefore   [frame.MaxSize + 1]uint16 // how many of tag's lie before each byte
+}
 
 var fieldsByLayout sync.Map
 
@@ -207,21 +230,26 @@ func fieldsOf(l *frame.Layout) *fields {
 			f.tag[i/8] |= 1 << (i % 8)
 		}
 	}
+	for i, counted := range f.tag {
+		f.tagBefore[i+1] = f.tagBefore[i] + uint16(onesIn[counted])
+	}
 	fieldsByLayout.Store(l, f)
 	return f
 }
+
+// These are the logs of probabilities in thousandths, rounded down, and those of bits are relative to chance.
+const (
+	startWhole, startNoisy, startGarbled = -1000, -3000, -1420
+	stay, change                         = -44, -6060 // 0.97, and 0.015 for each other kind
+	wholeEqual, wholeFlipped             = 994, -7000 // one bit in 256 is flipped
+	noisyEqual, noisyFlipped             = 736, -1585 // one in 6
+)
 
 // evidence returns the log of how much likelier two frames' differences are as damage than as chance.
 // Damage is taken to come in stretches of whole, noisy and garbled bytes. It scores the best division into
 // those. That is less than the sum over all, whose mean under chance is 1, and so Markov's inequality bounds it.
 func evidence(a, b []byte, counts *bitMask) float32 {
-	// These are the logs of probabilities in thousandths, rounded down, and those of bits are relative to chance.
-	const (
-		stay, change             = -44, -6060 // 0.97, and 0.015 for each other kind
-		wholeEqual, wholeFlipped = 994, -7000 // one bit in 256 is flipped
-		noisyEqual, noisyFlipped = 736, -1585 // one in 6
-	)
-	whole, noisy, garbled := -1000, -3000, -1420
+	whole, noisy, garbled := startWhole, startNoisy, startGarbled
 	best := whole
 	for i, counted := range counts[:len(a)] {
 		if counted == 0 {

@@ -40,6 +40,31 @@ func withBurst(rng *rand.Rand, data []byte, most int) []byte {
 
 func always() bool { return true }
 
+func TestTheQuickBoundNeverExceedsTheEvidenceAndOftenSuffices(t *testing.T) {
+	const tries = 2000
+	rng := rand.New(rand.NewPCG(3, 4))
+	for _, readingLen := range []int{2, 12, 40, 120} {
+		for _, profile := range everyProfile[1:] {
+			proved := 0
+			for i := range tries {
+				o := originalOf(&frame.Session{Addr: 0x26000001, NwkSKey: randomKey(rng), Profile: profile}, frame.Uplink{Payload: make([]byte, readingLen), SF: 7})
+				heard := o.Frame
+				for range i % 4 {
+					heard = withBurst(rng, heard, 8)
+				}
+				if least := o.leastTagEvidence(heard); least > o.TagEvidence(heard) {
+					t.Fatalf("%v: %x has the evidence %v of %x, and the bound %v", profile, heard, o.TagEvidence(heard), o.Frame, least)
+				} else if i%4 == 1 && least >= certain {
+					proved++
+				}
+			}
+			if readingLen == 40 && proved < tries/4/2 {
+				t.Errorf("%v: it proves %d of %d copies with one burst", profile, proved, tries/4)
+			}
+		}
+	}
+}
+
 // Such frames are as alike as two transmissions can be: they differ only by their tags.
 func TestAFrameWithTheSameCiphertextIsNoCopy(t *testing.T) {
 	const tries = 3000
