@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -132,11 +133,11 @@ func (c *checks) sort(s *shown) api.RefusalReason {
 		return taken
 	}
 	// Copies outstay their charge only while commits are slow.
-	if !c.room.Allows(r.Station(), c.MaxHeld) || c.shard.Held.Count()+c.holding+len(c.unexplained) >= c.MaxHeld {
+	if !c.room.Allows(r.Station(), c.MaxHeld) || c.shard.Held.Count()+len(c.holding)+len(c.unexplained) >= c.MaxHeld {
 		return api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE
 	}
 	c.room.Charge(r.Station())
-	if f, ok := c.sibling(nwkAddr, r); ok {
+	if f, ok := c.sibling(nwkAddr, r, 0); ok {
 		c.log.Judged(r, &f)
 		return taken
 	}
@@ -252,7 +253,7 @@ func (c *checks) unverified(now time.Duration, r record.Report, reason api.Reaso
 	case c.room.Used() < c.MaxHeld/4:
 		c.room.Charge(r.Station())
 		if c.hold(r, reason); outcome == notKept {
-			c.keeper.unkeptBefore = c.shard.Held.End() + uint64(c.holding)
+			c.keeper.unkeptBefore = c.shard.Held.End() + uint64(len(c.holding))
 		}
 		return taken
 	case outcome == notKept:
@@ -347,6 +348,9 @@ func (c *checks) recover(now time.Duration, request *control.Candidates, candida
 
 // sourcesUnder is sourcesOf for a rebuilt frame whose tag has held.
 func (t *term) sourcesUnder(p entry.Proof, layout *frame.Layout, rebuilt, searched []byte) []byte {
+	if len(lastOf(searched)) == len(searched) { // a lone copy is where the tag came from
+		return slices.Clone(searched)
+	}
 	m := t.shard.Sessions.At(p.Session)
 	keys := m.Keys(p.Usual)
 	sent := Sent{Profile: layout.SentBy(&keys).Profile(), PHY: layout.AppendPHYPayload(nil, rebuilt, &keys, p.FCnt)}

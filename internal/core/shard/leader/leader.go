@@ -257,7 +257,7 @@ func (l *Leader) Consider(addr frame.NwkAddr, r record.Report) (*record.Finding,
 	if layout == nil {
 		return nil, nil
 	}
-	if f, ok := l.sibling(addr, r); ok && !l.isErased(addr, &f) {
+	if f, ok := l.sibling(addr, r, 0); ok && !l.isErased(addr, &f) {
 		return &f, nil
 	}
 	return nil, l.searches.sendersAt(addr, r, l.scopeOf(r, false), false)
@@ -358,7 +358,7 @@ func (l *Leader) hear(e *event) {
 			l.answer(Answer{To: id, Finding: e.finding.Append(nil)})
 		}
 	case eventHeld:
-		l.searches.watch(e.held)
+		l.searches.watch(e.held, pop(&l.holding))
 	case eventReleased:
 		l.searches.released(e.held)
 	case eventExecuted:

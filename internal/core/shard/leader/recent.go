@@ -18,8 +18,8 @@ var le = binary.LittleEndian
 // are further copies of one of them, and get their verdict from here with no
 // tag check, no search and no visit to the meter table. It has a fixed size.
 type recent struct {
-	// The ring holds findings, each between the position of the one before at its
-	// address (8) and its sighting. Positions count every byte ever written, from 1.
+	// The ring holds findings. Before each are the position of the one before at its address (8), and the frameBits
+	// of it and all those (8). After it is its sighting. Positions count every byte ever written, from 1.
 	ring []byte
 	end  uint64
 	// A cell holds an address above the position of its newest finding. An
@@ -33,7 +33,7 @@ const (
 	bucketCells   = 4
 	positionBits  = 64 - (32 - frame.PrefixBits)
 	positionMask  = 1<<positionBits - 1
-	maxRemembered = 8 + 23 + 2*frame.MaxSize + maxSighting
+	maxRemembered = 16 + 23 + 2*frame.MaxSize + maxSighting
 )
 
 func newRecent(bytes int) recent {
@@ -58,7 +58,7 @@ func (r *recent) warm(addrs []frame.NwkAddr) (sum byte) {
 			newest = append(newest, *cell&positionMask%size)
 		}
 	}
-	const usual = 8 + 23 + 64 // bytes, with a strong frame
+	const usual = 16 + 23 + 64 // bytes, with a strong frame
 	for _, at := range newest {
 		sum += r.ring[at] + r.ring[at+usual/2] + r.ring[at+usual]
 	}
@@ -89,12 +89,21 @@ func (r *recent) add(addr frame.NwkAddr, f *record.Finding, seen *sighting) {
 		r.end += left
 	}
 	cell, found := r.cell(addr)
-	var before uint64
-	if found {
+	before, frames := uint64(0), frameBit(f.Frame)
+	if found && r.end-*cell&positionMask <= size {
 		before = *cell & positionMask
+		frames |= le.Uint64(r.ring[before%size+8:])
 	}
 	*cell = uint64(addr)<<positionBits | r.end
-	r.end += uint64(len(seen.append(f.Append(le.AppendUint64(r.ring[r.end%size:][:0], before)))))
+	r.end += uint64(len(seen.append(f.Append(le.AppendUint64(le.AppendUint64(r.ring[r.end%size:][:0], before), frames)))))
+}
+
+// frameBit is one of 64, by a byte that has some of the tag or of the ciphertext. It spares most frames the walk along a crowded address's findings.
+func frameBit(data []byte) uint64 {
+	if len(data) < 4 {
+		return 1
+	}
+	return 1 << (data[len(data)-4] & 63)
 }
 
 // forget voids all that it has of some meters.
@@ -113,32 +122,45 @@ func (r *recent) forget(euis []uint64) {
 
 // match returns the newest finding at an address that has just some frame. It is valid until the next add.
 func (r *recent) match(addr frame.NwkAddr, data []byte) (record.Finding, bool) {
-	return r.find(addr, func(f record.Finding, _ sighting) bool { return bytes.Equal(f.Frame, data) })
+	return r.walk(addr, 0, frameBit(data), func(f record.Finding, _ sighting) bool { return bytes.Equal(f.Frame, data) })
 }
 
-// find is match for a frame that passes a test.
-func (r *recent) find(addr frame.NwkAddr, test func(record.Finding, sighting) bool) (record.Finding, bool) {
+// find is match for a frame that passes a test. It leaves out the findings before some position.
+func (r *recent) find(addr frame.NwkAddr, since uint64, test func(record.Finding, sighting) bool) (record.Finding, bool) {
+	return r.walk(addr, since, ^uint64(0), test)
+}
+
+// walk is find for a frame with one of some frameBits.
+func (r *recent) walk(addr frame.NwkAddr, since, frames uint64, test func(record.Finding, sighting) bool) (record.Finding, bool) {
 	const depth = 32 // bounds the cost at a crowded address
+	type reading struct {
+		session uint64
+		fcnt    uint32
+	}
 	cell, found := r.cell(addr)
 	size := uint64(len(r.ring))
-	var space [4]record.Finding
-	newer := space[:0]
-	for at, left := *cell&positionMask, depth; found && at != 0 && r.end-at <= size && left > 0; left-- {
+	if !found {
+		return record.Finding{}, false
+	}
+	newer := make([]reading, 0, depth)
+	for at, left := *cell&positionMask, depth; at >= max(since, 1) && r.end-at <= size && left > 0; left-- {
 		c, here := codec.Cursor{Data: r.ring[at%size:]}, at
-		at = c.U64()
+		if at = c.U64(); c.U64()&frames == 0 {
+			break
+		}
 		f := record.NextFinding(&c)
 		if len(r.forgotten) > 0 && here < r.forgotten[f.EUI] {
 			continue
 		}
 		seen := nextSighting(&c)
-		seen.passed = slices.ContainsFunc(newer, func(other record.Finding) bool { return other.Session == f.Session && other.FCnt != f.FCnt })
+		seen.passed = slices.ContainsFunc(newer, func(other reading) bool { return other.session == f.Session && other.fcnt != f.FCnt })
 		if test(f, seen) {
-			if len(f.Repeat) > 0 && slices.ContainsFunc(newer, func(other record.Finding) bool { return other.Session == f.Session && other.FCnt > f.FCnt }) {
+			if len(f.Repeat) > 0 && slices.ContainsFunc(newer, func(other reading) bool { return other.session == f.Session && other.fcnt > f.FCnt }) {
 				f.Repeat = nil // its meter has moved on
 			}
 			return f, true
 		}
-		newer = append(newer, f)
+		newer = append(newer, reading{f.Session, f.FCnt})
 	}
 	return record.Finding{}, false
 }

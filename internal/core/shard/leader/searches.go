@@ -62,19 +62,17 @@ type searches struct {
 func (s *searches) resume(t *term, keeper *keeper, now time.Duration) {
 	*s = searches{term: t, keeper: keeper, since: now + t.skew, requests: newRequestIndex(t.MaxHeld)}
 	for h := range t.shard.Held.From(0) {
-		t.holding++
 		t.room.Charge(h.Report.Station())
-		s.watch(h)
+		s.watch(h, 0)
 	}
 	s.passOn(t.shard.Clock())
 }
 
-// watch explains a copy that has just been stored, or starts looking.
-func (s *searches) watch(h *held.Copy) {
-	s.holding--
+// watch explains a copy that has just been stored, or starts looking. The recent frames before some position have been tried.
+func (s *searches) watch(h *held.Copy, since uint64) {
 	layout, data := s.layoutOf(h.Report), h.Report.Frame()
 	addr := layout.NwkAddr(data)
-	if f, ok := s.recentOf(h, addr); ok {
+	if f, ok := s.recentOf(h, addr, since); ok {
 		s.resolve(h, &f)
 		return
 	}
@@ -133,11 +131,11 @@ func (s *searches) addrOf(h *held.Copy) frame.NwkAddr {
 	return s.layoutOf(h.Report).NwkAddr(h.Report.Frame())
 }
 
-func (s *searches) recentOf(h *held.Copy, addr frame.NwkAddr) (record.Finding, bool) {
+func (s *searches) recentOf(h *held.Copy, addr frame.NwkAddr, since uint64) (record.Finding, bool) {
 	if h.Intact() {
 		return s.recent.match(addr, h.Report.Frame())
 	}
-	return s.sibling(addr, h.Report)
+	return s.sibling(addr, h.Report, since)
 }
 
 func (s *searches) isOf(h *held.Copy, addr frame.NwkAddr, f *record.Finding, seen *sighting) (is, presumed bool) {

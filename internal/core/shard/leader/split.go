@@ -3,7 +3,7 @@ package leader
 // seal leaves a leader with nothing but the commands of a shard that has been split.
 func (l *Leader) seal() {
 	l.MaxHeld, l.KeptRoom = 0, 0
-	l.recent, l.homes, l.holding = newRecent(0), nil, 0
+	l.recent, l.homes, l.holding = newRecent(0), nil, nil
 	l.checks, l.sweeps = checks{term: l.term, keeper: &l.keeper}, sweeps{term: l.term}
 	l.keeper.resume(l.term, 0)
 	l.searches.resume(l.term, &l.keeper, 0)

@@ -32,7 +32,7 @@ type term struct {
 	log      *entry.Writer
 	out      Output
 	commands []RequestID // that are not applied yet, in order
-	holding  int         // copies that are not applied yet
+	holding  []uint64    // for each copy that is not applied yet, where recent ended when it did not explain that
 	// commandsWritten counts all of the term, and sealedBy those up to the one that sealed the shard, if any did.
 	commandsWritten, sealedBy uint64
 	// stepBytes is the size of the kept frames' steps that are not applied yet, and stepsWritten of all.
@@ -87,7 +87,7 @@ func (t *term) execute(id RequestID, command []byte) {
 // hold stores a report whose verdict has the given reason if nothing explains it.
 func (t *term) hold(r record.Report, reason api.Reason) {
 	t.log.Hold(r, reason)
-	t.holding++
+	t.holding = append(t.holding, t.recent.end)
 }
 
 // resolve gives a held copy its verdict.
