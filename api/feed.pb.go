@@ -29,8 +29,7 @@ const (
 	Profile_PROFILE_LEAN        Profile = 2
 	Profile_PROFILE_STRONG      Profile = 3
 	Profile_PROFILE_SPREAD      Profile = 4
-	// Needs format level 3.
-	Profile_PROFILE_FULL Profile = 5
+	Profile_PROFILE_FULL        Profile = 5
 )
 
 // Enum value maps for Profile.
@@ -437,7 +436,7 @@ type ReadRequest struct {
 	// The caller heeds Reading.in_doubt, and gets all such readings. Any other gets
 	// as erased those that a restore found in some table or topic.
 	TakesInDoubt bool `protobuf:"varint,61,opt,name=takes_in_doubt,json=takesInDoubt,proto3" json:"takes_in_doubt,omitempty"`
-	// If set, the node leaves out most records that it does not select. Check those that come, since a node of release 0.5 leaves out none.
+	// If set, the node leaves out most records that it does not select. Check those that come.
 	Selection     *Selection `protobuf:"bytes,62,opt,name=selection,proto3" json:"selection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -815,9 +814,9 @@ type Reading struct {
 	// Set only in Admin's answers, since a batch names its own: the shard whose feed has it.
 	Shard *uint32 `protobuf:"varint,25,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
 	// time_unix_ms is only a guess, which may be early or late by any amount, since the
-	// station could not measure the report's wait. Never set before format level 5.
+	// station could not measure the report's wait.
 	TimeUncertain bool `protobuf:"varint,30,opt,name=time_uncertain,json=timeUncertain,proto3" json:"time_uncertain,omitempty"`
-	// Set if readings were due before this one, and its counter does not show them. Never set before format level 5.
+	// Set if readings were due before this one, and its counter does not show them.
 	Pause *Pause `protobuf:"bytes,31,opt,name=pause,proto3" json:"pause,omitempty"`
 	// It was heard before a restore, so the cluster that was lost may have delivered it too.
 	// A subscription gets only its offset, with erased set as well, and has it listed in a sparse span.
@@ -1278,7 +1277,7 @@ type Verdict struct {
 	PhyPayload []byte `protobuf:"bytes,10,opt,name=phy_payload,json=phyPayload,proto3" json:"phy_payload,omitempty"`
 	TimeUnixMs int64  `protobuf:"varint,11,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
 	// This damaged copy shows too little of its tag to prove that it is of the transmission named here, so its time and
-	// channel decided. That is wrong only if the meter used the counter twice within a second. Never set before format level 5.
+	// channel decided. That is wrong only if the meter used the counter twice within a second.
 	Presumed bool `protobuf:"varint,40,opt,name=presumed,proto3" json:"presumed,omitempty"`
 	// It may be of a meter that has been erased, and only its offset is left. Pass over it.
 	Erased bool `protobuf:"varint,20,opt,name=erased,proto3" json:"erased,omitempty"`
@@ -2088,7 +2087,7 @@ type SubscribeRequest struct {
 	// The caller takes the children that a batch names, under the same holder number.
 	FollowsSplits bool `protobuf:"varint,6,opt,name=follows_splits,json=followsSplits,proto3" json:"follows_splits,omitempty"`
 	// With resume: the holder still answers for all that it was sent, and fetches
-	// with Replay what was lost on the way. From format level 4 on, that stays
+	// with Replay what was lost on the way. That stays
 	// unconfirmed and does not become in doubt.
 	Keeps         bool `protobuf:"varint,7,opt,name=keeps,proto3" json:"keeps,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2179,7 +2178,7 @@ type ReplayRequest struct {
 	Span  *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
 	// The caller passes over readings that have `erased` set, as every caller must.
 	PassesErased bool `protobuf:"varint,2,opt,name=passes_erased,json=passesErased,proto3" json:"passes_erased,omitempty"`
-	// Leave out the readings that have not been erased. Check those that come, since a node of release 0.6 leaves out none.
+	// Leave out the readings that have not been erased.
 	OnlyErased    bool `protobuf:"varint,70,opt,name=only_erased,json=onlyErased,proto3" json:"only_erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -74,7 +74,7 @@ type FeedClient interface {
 	// Unregister has registered it, changes nothing more and fails with ABORTED.
 	// So does any call after a change of leader: repeat it with a new ticket.
 	// A call without one is dated when a shard's leader reads it, which may be late.
-	// From format level 5 on, Unregister fails with INVALID_ARGUMENT without one.
+	// Unregister fails with INVALID_ARGUMENT without one.
 	// So do Confirm and Settle, for a name that has been removed and registered again.
 	GetConsumerTicket(ctx context.Context, in *GetConsumerTicketRequest, opts ...grpc.CallOption) (*ConsumerTicket, error)
 	// Register makes retention wait for a consumer. A new one starts at the
@@ -353,7 +353,7 @@ type FeedServer interface {
 	// Unregister has registered it, changes nothing more and fails with ABORTED.
 	// So does any call after a change of leader: repeat it with a new ticket.
 	// A call without one is dated when a shard's leader reads it, which may be late.
-	// From format level 5 on, Unregister fails with INVALID_ARGUMENT without one.
+	// Unregister fails with INVALID_ARGUMENT without one.
 	// So do Confirm and Settle, for a name that has been removed and registered again.
 	GetConsumerTicket(context.Context, *GetConsumerTicketRequest) (*ConsumerTicket, error)
 	// Register makes retention wait for a consumer. A new one starts at the

@@ -312,7 +312,7 @@ func (x *Topology) GetBackups() *Backups {
 	return nil
 }
 
-// Backups is what a cluster knows of its scheduled backups, from format level 5 on.
+// Backups is what a cluster knows of its scheduled backups.
 type Backups struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, and never 0. It names the directory or bucket, which has it too.
@@ -603,7 +603,7 @@ type Recovery struct {
 	Stored []*NamedCount `protobuf:"bytes,8,rep,name=stored,proto3" json:"stored,omitempty"`
 	// Those that were registered when it finished, up to 1,024.
 	Consumers []string `protobuf:"bytes,9,rep,name=consumers,proto3" json:"consumers,omitempty"`
-	// The restore asks stations for the reports that its backup lacks. That needs a backup of level 5.
+	// The restore asks stations for the reports that its backup lacks.
 	Recalls bool `protobuf:"varint,30,opt,name=recalls,proto3" json:"recalls,omitempty"`
 	// If it does: the offset of the first reading that the backup lacks, by shard. It is 0 for a shard that the backup lacks.
 	BackupEnds    []uint64 `protobuf:"varint,31,rep,packed,name=backup_ends,json=backupEnds,proto3" json:"backup_ends,omitempty"`

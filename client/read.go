@@ -351,7 +351,7 @@ func (c *Client) Replay(ctx context.Context, span *api.Span, handle func(*api.Re
 	return c.replay(ctx, span, false, handle)
 }
 
-// ReplayErased is Replay, but leaves out the readings that have not been erased, unless a node is of release 0.6.
+// ReplayErased is Replay, but leaves out the readings that have not been erased.
 func (c *Client) ReplayErased(ctx context.Context, span *api.Span, handle func(*api.ReadingBatch) error) error {
 	return c.replay(ctx, span, true, handle)
 }

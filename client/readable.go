@@ -11,7 +11,7 @@ import (
 )
 
 // FindReadable returns the first offset of a span whose reading some replica still has, or else the span's end. It leaves out
-// the nodes that are away. It reports false if all are, or if one cannot tell, as a node of release 0.6 cannot.
+// the nodes that are away. It reports false if all are, or if one cannot tell.
 func (c *Client) FindReadable(ctx context.Context, span *api.Span) (first uint64, known bool) {
 	if _, err := c.shardMap(ctx, span.Shard); err != nil {
 		return 0, false

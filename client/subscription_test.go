@@ -27,7 +27,6 @@ type oneShard struct {
 	// lose is how many streams are yet to fail with all that they were granted on its way.
 	lose, streams atomic.Int32
 	deaf          atomic.Bool // to Release
-	thirdLevel    bool
 	// thin leaves all but a stream's first 128 readings on their way.
 	thin bool
 
@@ -64,7 +63,7 @@ func (f *oneShard) Register(_ context.Context, r *api.ConsumerRequest) (*api.Con
 }
 
 func (f *oneShard) Subscribe(r *api.SubscribeRequest, stream api.Feed_SubscribeServer) error {
-	claim := &control.Claim{Name: r.Name, Holder: r.Holder, Stream: uint64(f.streams.Add(1)), Keeps: r.Keeps && !f.thirdLevel}
+	claim := &control.Claim{Name: r.Name, Holder: r.Holder, Stream: uint64(f.streams.Add(1)), Keeps: r.Keeps}
 	if len(r.Resume) > 0 {
 		claim.Handled = &r.Resume[0].Offset
 	}
@@ -121,13 +120,12 @@ func (f *oneShard) wantNextAt(t *testing.T, offset uint64) {
 
 func TestARunToTheEndMissesNothingAndLeavesNothingInDoubt(t *testing.T) {
 	for name, c := range map[string]struct {
-		lose       int32
-		thirdLevel bool
-	}{"readings are on their way": {}, "its first batches are lost": {3, false}, "and that at the third level": {3, true}} {
+		lose int32
+	}{"readings are on their way": {}, "its first batches are lost": {3}} {
 		t.Run(name, func(t *testing.T) {
 			f, client := newOneShard(t)
 			f.lose.Store(c.lose)
-			f.thirdLevel, f.thin = c.thirdLevel, c.lose == 0
+			f.thin = c.lose == 0
 			seq := sequence{t, Cursors{}}
 			check(t, client.NewSubscription("c", SubscribeOptions{ToEnd: true}).Run(deadline(t), func(b *api.ReadingBatch) error {
 				seq.take(b)

@@ -128,7 +128,7 @@ func (Lengths_Need) EnumDescriptor() ([]byte, []int) {
 	return file_command_proto_rawDescGZIP(), []int{4, 0}
 }
 
-// As is other than usual from the sixth level on, for the sessions of disabled devices.
+// As is other than usual for the sessions of disabled devices.
 type Put_As int32
 
 const (
@@ -243,11 +243,11 @@ type Command struct {
 	//	*Command_AddLengths
 	//	*Command_Sealed
 	Op isCommand_Op `protobuf_oneof:"op"`
-	// On register, from the fourth level on: other shards may yet lack the name.
+	// On register: other shards may yet lack the name.
 	Provisional bool `protobuf:"varint,140,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	// On the same: names that other shards have. A shard that may have lost them adds them too.
 	OtherConsumers []string `protobuf:"bytes,142,rep,name=other_consumers,json=otherConsumers,proto3" json:"other_consumers,omitempty"`
-	// On the same, from the fifth level on: a new name is refused if Result.missed would not be 0.
+	// On the same: a new name is refused if Result.missed would not be 0.
 	UnlessMissed bool `protobuf:"varint,144,opt,name=unless_missed,json=unlessMissed,proto3" json:"unless_missed,omitempty"`
 	// On get_consumer, from the seventh level on: as in ConsumerRequest.
 	Within *api.Span `protobuf:"bytes,271,opt,name=within,proto3" json:"within,omitempty"`
@@ -860,7 +860,7 @@ type Command_List struct {
 }
 
 type Command_Unlist struct {
-	// Takes sessions off the list. Second level only.
+	// Takes sessions off the list.
 	Unlist *SessionRefs `protobuf:"bytes,30,opt,name=unlist,proto3,oneof"`
 }
 
@@ -870,17 +870,16 @@ type Command_Forget struct {
 }
 
 type Command_Relist struct {
-	// Fourth level only. Lists as replaced the struck sessions that wake has named.
+	// Lists as replaced the struck sessions that wake has named.
 	Relist *SessionRefs `protobuf:"bytes,84,opt,name=relist,proto3,oneof"`
 }
 
 type Command_Regain struct {
-	// Fourth level only.
 	Regain *Regain `protobuf:"bytes,85,opt,name=regain,proto3,oneof"`
 }
 
 type Command_Census struct {
-	// In every live shard, from the fourth level on. It changes nothing.
+	// In every live shard. It changes nothing.
 	Census *Census `protobuf:"bytes,86,opt,name=census,proto3,oneof"`
 }
 
@@ -894,22 +893,20 @@ type Command_Supersede struct {
 }
 
 type Command_Suspend struct {
-	// Third level only.
 	Suspend *SessionRefs `protobuf:"bytes,80,opt,name=suspend,proto3,oneof"`
 }
 
 type Command_SupersedeSuspended struct {
-	// Fourth level only. It is supersede, and ends a suspension that the successor's AppSKey explains.
+	// It is supersede, and ends a suspension that the successor's AppSKey explains.
 	SupersedeSuspended *SessionRefs `protobuf:"bytes,81,opt,name=supersede_suspended,json=supersedeSuspended,proto3,oneof"`
 }
 
 type Command_Configure struct {
-	// Fourth level only.
 	Configure *Configure `protobuf:"bytes,82,opt,name=configure,proto3,oneof"`
 }
 
 type Command_Wake struct {
-	// Fourth level only. It brings back, as replaced, those that ended when their meters were disabled, and
+	// It brings back, as replaced, those that ended when their meters were disabled, and
 	// names all that are replaced. It also ends any suspension that the successor's AppSKey explains.
 	Wake *SessionRefs `protobuf:"bytes,83,opt,name=wake,proto3,oneof"`
 }
@@ -919,7 +916,6 @@ type Command_End struct {
 }
 
 type Command_NoteReimports struct {
-	// From the sixth level on.
 	NoteReimports *Reimports `protobuf:"bytes,250,opt,name=note_reimports,json=noteReimports,proto3,oneof"`
 }
 
@@ -928,12 +924,12 @@ type Command_Describe struct {
 }
 
 type Command_Bury struct {
-	// From a shard's own leader: frees the rows of sessions that ended long ago. Second level only.
+	// From a shard's own leader: frees the rows of sessions that ended long ago.
 	Bury *Rows `protobuf:"bytes,31,opt,name=bury,proto3,oneof"`
 }
 
 type Command_Recall struct {
-	// These are about cold sessions, from the fifth level on.
+	// These are about cold sessions.
 	Recall *Recall `protobuf:"bytes,160,opt,name=recall,proto3,oneof"`
 }
 
@@ -963,7 +959,7 @@ type Command_DestroyKeys struct {
 }
 
 type Command_InheritTrouble struct {
-	// From the fifth level on: these two pass a replaced session's trouble on again, after a backlog has changed it.
+	// These two pass a replaced session's trouble on again, after a backlog has changed it.
 	InheritTrouble *SessionRefs `protobuf:"bytes,180,opt,name=inherit_trouble,json=inheritTrouble,proto3,oneof"`
 }
 
@@ -972,7 +968,7 @@ type Command_TroublePassed struct {
 }
 
 type Command_Hear struct {
-	// From the sixth level on: these two tell a meter's current session when its others were heard.
+	// These two tell a meter's current session when its others were heard.
 	Hear *SessionRefs `protobuf:"bytes,182,opt,name=hear,proto3,oneof"`
 }
 
@@ -981,7 +977,7 @@ type Command_HearingsPassed struct {
 }
 
 type Command_TellTime struct {
-	// From the sixth level on: the reports that follow came at about unix_ms.
+	// The reports that follow came at about unix_ms.
 	TellTime bool `protobuf:"varint,184,opt,name=tell_time,json=tellTime,proto3,oneof"`
 }
 
@@ -991,7 +987,7 @@ type Command_SurveyLengths struct {
 }
 
 type Command_ReadIds struct {
-	// From the fifth level on: in a meter's home for its external id, and in the shard of an id's hash for its bearers.
+	// In a meter's home for its external id, and in the shard of an id's hash for its bearers.
 	ReadIds *ReadIDs `protobuf:"bytes,200,opt,name=read_ids,json=readIds,proto3,oneof"`
 }
 
@@ -1000,7 +996,7 @@ type Command_WriteIds struct {
 }
 
 type Command_CountLate struct {
-	// From the fifth level on, from any node.
+	// From any node.
 	CountLate *LateAnswers `protobuf:"bytes,190,opt,name=count_late,json=countLate,proto3,oneof"`
 }
 
@@ -1034,7 +1030,6 @@ type Command_Settle struct {
 }
 
 type Command_Release struct {
-	// Second level only.
 	Release *Release `protobuf:"bytes,55,opt,name=release,proto3,oneof"`
 }
 
@@ -1043,12 +1038,11 @@ type Command_Doubt struct {
 }
 
 type Command_Erase struct {
-	// Third level only.
 	Erase *Erase `protobuf:"bytes,70,opt,name=erase,proto3,oneof"`
 }
 
 type Command_Split struct {
-	// Third level only. It seals the shard.
+	// It seals the shard.
 	Split *Split `protobuf:"bytes,72,opt,name=split,proto3,oneof"`
 }
 
@@ -1058,12 +1052,12 @@ type Command_ForgetErasures struct {
 }
 
 type Command_BeginEpoch struct {
-	// From the same, from the fifth level on: a record.Epoch that other shards have begun.
+	// From the same: a record.Epoch that other shards have begun.
 	BeginEpoch uint32 `protobuf:"varint,73,opt,name=begin_epoch,json=beginEpoch,proto3,oneof"`
 }
 
 type Command_EndHold struct {
-	// Fourth level only, from any of the shard's nodes. It is a consumers.Hold.
+	// From any of the shard's nodes. It is a consumers.Hold.
 	EndHold uint64 `protobuf:"varint,143,opt,name=end_hold,json=endHold,proto3,oneof"`
 }
 
@@ -1317,7 +1311,7 @@ type Split struct {
 	Children []uint32 `protobuf:"varint,2,rep,packed,name=children,proto3" json:"children,omitempty"`
 	// Those of them that began long ago, by a split that an accepted loss has since taken from this log. Their halves are dropped.
 	Begun []uint32 `protobuf:"varint,3,rep,packed,name=begun,proto3" json:"begun,omitempty"`
-	// Fourth level only. The children begin in this era, with this salt, if it is later than their parent's.
+	// The children begin in this era, with this salt, if it is later than their parent's.
 	Era           uint64 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`
 	Salt          uint64 `protobuf:"varint,5,opt,name=salt,proto3" json:"salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1507,15 +1501,15 @@ type SessionRef struct {
 	// suspend: that of the AppSKey which the network server has instead. supersede_suspended: that of the successor's.
 	// end, with keep_settings: that of the one which the server has now, if it has this session.
 	AppSKeyFingerprint []byte `protobuf:"bytes,5,opt,name=app_s_key_fingerprint,json=appSKeyFingerprint,proto3" json:"app_s_key_fingerprint,omitempty"`
-	// supersede, from the fourth level on: its successor accounts for the readings that were due after this, unless it is 0.
+	// supersede: its successor accounts for the readings that were due after this, unless it is 0.
 	// wake: unless it is 0, its successor has taken over its silence. thaw: it may deliver the frames that were heard before this.
 	// end, with keep_settings and at_unix_ms: its meter counts as disabled since this, if that is later.
 	ExpectedUntilUnixMs int64 `protobuf:"varint,6,opt,name=expected_until_unix_ms,json=expectedUntilUnixMs,proto3" json:"expected_until_unix_ms,omitempty"`
-	// supersede and reprieve, from the fifth level on: a list has it for its meter's session, and no reading says otherwise.
+	// supersede and reprieve: a list has it for its meter's session, and no reading says otherwise.
 	Contested bool `protobuf:"varint,30,opt,name=contested,proto3" json:"contested,omitempty"`
 	// note_offers: the short id of its meter's current session.
 	Beside uint32 `protobuf:"fixed32,31,opt,name=beside,proto3" json:"beside,omitempty"`
-	// configure, from the fifth level on: those of an earlier session, which this one's readings may disprove.
+	// configure: those of an earlier session, which this one's readings may disprove.
 	Arrears *api.Arrears `protobuf:"bytes,20,opt,name=arrears,proto3" json:"arrears,omitempty"`
 	// inherit_trouble: that of the session before it. supersede and trouble_passed: its own, as its successor has it.
 	Trouble *api.MeterTrouble `protobuf:"bytes,21,opt,name=trouble,proto3" json:"trouble,omitempty"`
@@ -1725,9 +1719,9 @@ func (x *Hearing) GetOnlyNews() bool {
 type SessionRefs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Refs  []*SessionRef          `protobuf:"bytes,1,rep,name=refs,proto3" json:"refs,omitempty"`
-	// end: the rows of the current sessions stay, with their settings, until an end without this. Fourth level only.
+	// end: the rows of the current sessions stay, with their settings, until an end without this.
 	KeepSettings bool `protobuf:"varint,2,opt,name=keep_settings,json=keepSettings,proto3" json:"keep_settings,omitempty"`
-	// end: the time of a removal that a restore had undone. The sessions still deliver what was heard before it. Fifth level only.
+	// end: the time of a removal that a restore had undone. The sessions still deliver what was heard before it.
 	AtUnixMs      int64 `protobuf:"varint,3,opt,name=at_unix_ms,json=atUnixMs,proto3" json:"at_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1903,23 +1897,23 @@ type Put struct {
 	Replaces []bool `protobuf:"varint,5,rep,packed,name=replaces,proto3" json:"replaces,omitempty"`
 	// For each meter: its interval applies to a live session too.
 	SetInterval []bool `protobuf:"varint,30,rep,packed,name=set_interval,json=setInterval,proto3" json:"set_interval,omitempty"`
-	// For each meter, up to the last that has one: the silence of the session that it replaces. Fourth level only.
+	// For each meter, up to the last that has one: the silence of the session that it replaces.
 	// For a session that has had readings, it is the part before the first that its lower counters may yet fill.
 	Silences []*api.Silence `protobuf:"bytes,31,rep,name=silences,proto3" json:"silences,omitempty"`
-	// Likewise: it has been replaced, and stays so. Fourth level only.
+	// Likewise: it has been replaced, and stays so.
 	Mends []bool `protobuf:"varint,32,rep,packed,name=mends,proto3" json:"mends,omitempty"`
-	// Likewise: those of the session that it replaces, if that has another interval. From the fifth level on.
+	// Likewise: those of the session that it replaces, if that has another interval.
 	Arrears []*api.Arrears `protobuf:"bytes,40,rep,name=arrears,proto3" json:"arrears,omitempty"`
-	// From the fifth level on: the shard has one in so many of the cluster's meters, which limits those at one address.
+	// The shard has one in so many of the cluster's meters, which limits those at one address.
 	OneIn uint32 `protobuf:"varint,71,opt,name=one_in,json=oneIn,proto3" json:"one_in,omitempty"`
-	// From the fifth level on, for each meter up to the last that has one: how well the session that it replaces was served.
+	// For each meter up to the last that has one: how well the session that it replaces was served.
 	Troubles []*api.MeterTrouble `protobuf:"bytes,80,rep,name=troubles,proto3" json:"troubles,omitempty"`
 	// Likewise: the trace of the session that it replaces, from which its first readings are predicted.
 	Traces [][]byte `protobuf:"bytes,90,rep,name=traces,proto3" json:"traces,omitempty"`
-	// From the sixth level on, likewise: another of its sessions has had a reading since its erasure.
+	// Likewise: another of its sessions has had a reading since its erasure.
 	Resumed []bool `protobuf:"varint,91,rep,packed,name=resumed,proto3" json:"resumed,omitempty"`
 	As      Put_As `protobuf:"varint,100,opt,name=as,proto3,enum=reweave.control.v1.Put_As" json:"as,omitempty"`
-	// From the sixth level on: the cluster awaits its meters after a restore or a loss, so nothing says when an AppSKey changed.
+	// The cluster awaits its meters after a restore or a loss, so nothing says when an AppSKey changed.
 	Recovering    bool `protobuf:"varint,101,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2115,9 +2109,9 @@ type SettingsChange struct {
 	Type     bool `protobuf:"varint,4,opt,name=type,proto3" json:"type,omitempty"`
 	Length   bool `protobuf:"varint,5,opt,name=length,proto3" json:"length,omitempty"`
 	Interval bool `protobuf:"varint,6,opt,name=interval,proto3" json:"interval,omitempty"`
-	// From the fifth level on: it is the meter's current session, so it takes them all, and the frame's version, as from a put.
+	// It is the meter's current session, so it takes them all, and the frame's version, as from a put.
 	AsPut bool `protobuf:"varint,7,opt,name=as_put,json=asPut,proto3" json:"as_put,omitempty"`
-	// From the sixth level on, and in place of settings: a replaced session takes these formats beside its own, if they fit.
+	// In place of settings: a replaced session takes these formats beside its own, if they fit.
 	Beside        *api.Meter `protobuf:"bytes,8,opt,name=beside,proto3" json:"beside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2475,17 +2469,17 @@ type Erase struct {
 	DevEuis []uint64               `protobuf:"fixed64,1,rep,packed,name=dev_euis,json=devEuis,proto3" json:"dev_euis,omitempty"`
 	// Those of their sessions that are in this shard.
 	Sessions []*SessionRef `protobuf:"bytes,2,rep,name=sessions,proto3" json:"sessions,omitempty"`
-	// From the fourth level on: it is refused as the erasure would be, and otherwise does nothing.
+	// It is refused as the erasure would be, and otherwise does nothing.
 	OnlyCheck bool `protobuf:"varint,3,opt,name=only_check,json=onlyCheck,proto3" json:"only_check,omitempty"`
 	// With only_check: the result's refs are these meters' ended sessions, which takes a pass over all rows.
 	FindEnded []uint64 `protobuf:"fixed64,4,rep,packed,name=find_ended,json=findEnded,proto3" json:"find_ended,omitempty"`
-	// The time of an erasure that a restore had undone, for its marks. Fifth level only.
+	// The time of an erasure that a restore had undone, for its marks.
 	AtUnixMs int64 `protobuf:"varint,5,opt,name=at_unix_ms,json=atUnixMs,proto3" json:"at_unix_ms,omitempty"`
-	// The record.Epoch that it ends, which is the same for every shard. It is 0 until all are at the fifth level.
+	// The record.Epoch that it ends, which is the same for every shard.
 	Epoch uint32 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// For a shard that lacks their rows, since it is sealed or restored: the keys as the shard that had those erased them.
 	Keys []*ErasedKey `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`
-	// From the sixth level on: the shard may have records that were heard after at_unix_ms, and those stay.
+	// The shard may have records that were heard after at_unix_ms, and those stay.
 	SparesLater   bool `protobuf:"varint,8,opt,name=spares_later,json=sparesLater,proto3" json:"spares_later,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2739,7 +2733,7 @@ type Rows struct {
 	Moves []uint32 `protobuf:"varint,4,rep,packed,name=moves,proto3" json:"moves,omitempty"`
 	// The free rows at the end of the table are then dropped.
 	Shrink bool `protobuf:"varint,5,opt,name=shrink,proto3" json:"shrink,omitempty"`
-	// From the fifth level on: the cold records in memory then go to their archive.
+	// The cold records in memory then go to their archive.
 	SpillCold     bool `protobuf:"varint,6,opt,name=spill_cold,json=spillCold,proto3" json:"spill_cold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2949,7 +2943,7 @@ type ColdKeys struct {
 	Doubt   *uint32     `protobuf:"fixed32,4,opt,name=doubt,proto3,oneof" json:"doubt,omitempty"`
 	LastDay uint32      `protobuf:"varint,5,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
 	Sends   api.Profile `protobuf:"varint,6,opt,name=sends,proto3,enum=reweave.v1.Profile" json:"sends,omitempty"`
-	// From the sixth level on, oldest first.
+	// Oldest first.
 	FormerKeys    []*FormerKey `protobuf:"bytes,7,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3312,7 +3306,7 @@ type Position struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Offset uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	// Where the confirming holder began. It counts from the fourth level on.
+	// Where the confirming holder began.
 	Began         *uint64 `protobuf:"varint,3,opt,name=began,proto3,oneof" json:"began,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3377,7 +3371,7 @@ type Claim struct {
 	Stream uint64 `protobuf:"fixed64,3,opt,name=stream,proto3" json:"stream,omitempty"`
 	// Set on a reconnection, which must not take the shard from another holder.
 	Handled *uint64 `protobuf:"varint,4,opt,name=handled,proto3,oneof" json:"handled,omitempty"`
-	// On a reconnection, from the fourth level on: nothing becomes in doubt.
+	// On a reconnection: nothing becomes in doubt.
 	Keeps         bool `protobuf:"varint,5,opt,name=keeps,proto3" json:"keeps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3721,14 +3715,14 @@ type Result struct {
 	Refs []*SessionRef `protobuf:"bytes,4,rep,name=refs,proto3" json:"refs,omitempty"`
 	// strike: the meters that were registered.
 	Struck []uint64 `protobuf:"fixed64,5,rep,packed,name=struck,proto3" json:"struck,omitempty"`
-	// strike, list, from the fourth level on: the shard has given up a history, and has had no complete census since.
+	// strike, list: the shard has given up a history, and has had no complete census since.
 	MayLackListings bool `protobuf:"varint,150,opt,name=may_lack_listings,json=mayLackListings,proto3" json:"may_lack_listings,omitempty"`
 	// census: where the next page begins, or 0 after the last.
 	NextPage uint32             `protobuf:"varint,151,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
 	Sessions []*api.SessionInfo `protobuf:"bytes,6,rep,name=sessions,proto3" json:"sessions,omitempty"`
-	// describe, from the fifth level on: for each of those, its trace, which may be empty.
+	// describe: for each of those, its trace, which may be empty.
 	Traces [][]byte `protobuf:"bytes,170,rep,name=traces,proto3" json:"traces,omitempty"`
-	// describe, from the sixth level on: the meters that have had a reading in one of those since they were erased.
+	// describe: the meters that have had a reading in one of those since they were erased.
 	Resumed []uint64 `protobuf:"fixed64,171,rep,packed,name=resumed,proto3" json:"resumed,omitempty"`
 	// The consumer after the command. Spans have no shard number.
 	Confirmed   uint64        `protobuf:"varint,7,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
@@ -3747,7 +3741,7 @@ type Result struct {
 	MayHaveLostConsumers bool `protobuf:"varint,142,opt,name=may_have_lost_consumers,json=mayHaveLostConsumers,proto3" json:"may_have_lost_consumers,omitempty"`
 	// get_consumer, of the empty name: those that are not provisional.
 	Consumers []string `protobuf:"bytes,143,rep,name=consumers,proto3" json:"consumers,omitempty"`
-	// get_consumer, of a name that the shard lacks, from the fifth level on: the readings since its first loss that it has let go of.
+	// get_consumer, of a name that the shard lacks: the readings since its first loss that it has let go of.
 	Missed uint64 `protobuf:"varint,144,opt,name=missed,proto3" json:"missed,omitempty"`
 	// How many of the offsets from confirmed to end name no reading.
 	Gap uint64 `protobuf:"varint,14,opt,name=gap,proto3" json:"gap,omitempty"`

@@ -22,8 +22,8 @@ const (
 	crowdedAt        = 1024
 	maxConsumers     = 4096
 
-	maxInDoubt = 1024 // spans, for each consumer, after which they are joined below the sixth level
-	// From the sixth level on, a subscription with so many is sent nothing more. Only what it was sent before can then add to them.
+	maxInDoubt = 1024 // spans, for each consumer
+	// A subscription with so many is sent nothing more. Only what it was sent before can then add to them.
 	waitsAtSpans = 4096
 )
 
@@ -40,12 +40,11 @@ type consumer struct {
 	holder, stream  uint64
 	// began is sent as of the stream's claim. If a claim is applied again after
 	// another's, this shows the stream that it did not send all since.
-	began   uint64
-	inDoubt doubts
-	tried   uint64 // its holders are done with the readings in doubt before it. It is 0 below the seventh level
-	// These two are set only from the fourth level on.
-	provisional bool // other shards may lack the name
-	unused      bool // confirmed is still where it began
+	began       uint64
+	inDoubt     doubts
+	tried       uint64 // its holders are done with the readings in doubt before it. It is 0 below the seventh level
+	provisional bool   // other shards may lack the name
+	unused      bool   // confirmed is still where it began
 	// These only from the fifth.
 	reused bool // the name may have had an earlier registration
 	// withheld has its sparse spans, in order. They may overlap those of inDoubt.
@@ -142,7 +141,7 @@ const HolderTieBits = 24
 // registered again.
 func (s *Registry) Register(name string) *control.Result { return s.register(name, maxConsumers) }
 
-// RegisterMarked is Register from the fourth level on. A consumer that it adds as provisional stays so until it is registered otherwise.
+// RegisterMarked is Register, but a consumer that it adds as provisional stays so until it is registered otherwise.
 func (s *Registry) RegisterMarked(name string, provisional bool) *control.Result {
 	isNew := s.consumer(name) == nil
 	result := s.Register(name)

@@ -6,7 +6,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 )
 
-// These rules begin at the fourth level. A name that is new to a shard may have been registered in a part of its
+// A name that is new to a shard may have been registered in a part of its
 // history that was lost, and been sent readings there. A subscription must find those in doubt, and not get them again.
 
 // NoteRestore records the end of a restored backup. A sealed shard has no fork that would show it.
@@ -52,7 +52,7 @@ func (s *Registry) FinalNames() (names []string) {
 	return names
 }
 
-// WouldMiss is the refusal, from the fifth level on, of a name that comes after the hold.
+// WouldMiss is the refusal of a name that comes after the hold.
 func WouldMiss(name string) string {
 	return fmt.Sprintf("no consumer %q is registered. If a restore or an accepted loss has undone its registration, it has missed readings since. "+
 		"To begin without those, or if it is new, run `reweave consumers register %[1]s`", name)
