@@ -26,6 +26,7 @@ type sketch struct {
 	sure, firm []byte
 	count      int     // of sure bits
 	moving     []uint8 // the bytes with sure bits that do not just stay as they were
+	screen     *sketch // see screenOf
 }
 
 // sketchPeriods is the shortest gap of each sketch, in periods.
@@ -74,6 +75,7 @@ func (m *Model) fitSketches(rows []row, columns []*column) {
 				s.moving = append(s.moving, uint8(i))
 			}
 		}
+		s.screen = screenOf(columns, group)
 	}
 }
 
@@ -153,6 +155,9 @@ func (m *Model) Match(t Trace, stream *frame.KeyStream, from uint32, count int, 
 		}
 		if r := distanceOf(t, gap); r != distance {
 			distance, model = r, m.within(r, &v)
+		}
+		if count >= screenedFrom && model.rulesOut(guessed, &v, gap, stream, from+k, ciphers) {
+			continue
 		}
 		s := model.guessAt(guessed, &v, gap)
 		stream.XOR(guessed, from+k)
