@@ -12,7 +12,7 @@ const secondsAYear = 365.25 * 24 * 3600
 type WrongDeliveries struct {
 	// ExpectedWrong is the number to be expected of all their failed trials, and RiskedForS the longest that any has run.
 	ExpectedWrong float64 `json:"expected_wrong"`
-	RiskedForS    float64 `json:"expected_wrong_over_s"`
+	RiskedForS    float64 `json:"risk_span_s"`
 	// WrongPerYear extends the part of that which tags judged to a year, at each node's mean rate. It is no forecast: a
 	// storm spends savings, at a rate that the budget would not allow for long.
 	WrongPerYear float64 `json:"expected_wrong_per_year"`

@@ -16,7 +16,7 @@ $("#shards").addEventListener("click", (event) => {
 export function showHealth(health, loads) {
   const { totals } = health;
   $("#fleet").textContent = `${totals.partial ? "At least " : ""}${plural(totals.sessions, "meter session")} on ${plural(health.nodes.length, "node")}`;
-  const risk = health.expected_wrong, hours = (health.expected_wrong_over_s / 3600).toFixed(1);
+  const risk = health.expected_wrong, hours = (health.risk_span_s / 3600).toFixed(1);
   $("#risk").textContent = `Expected wrong deliveries: ${risk ? risk.toExponential(1) : 0} in ${hours} hours, with a cap of 0.00095 a year`;
 
   fill($("#problems"), ...health.problems.map((p) => element("li", p.risk === "losing" ? "unavailable" : p.state,
