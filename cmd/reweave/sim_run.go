@@ -35,7 +35,7 @@ type simRunCmd struct {
 	VerdictsAfter bool           `help:"Read the verdicts only after the nodes' CPU has been measured."`
 	Subscribe     bool           `xor:"whole" help:"Take the readings through a named subscription, as a forwarder does."`
 	SplitAt       *time.Duration `placeholder:"10s" help:"Split every shard in two this long into the log."`
-	Tape          size           `placeholder:"SIZE" help:"Memory in which to encode the log before the load and keep the audit until after it, such as 10GB. That takes about 450 bytes a report, and leaves most of the player's CPU to the load."`
+	Tape          size           `placeholder:"SIZE" help:"Memory in which to encode the log before the load and keep the audit until after it, such as 10GB. That takes about 500 bytes a report, and leaves most of the player's CPU to the load."`
 	CPUProfile    string         `type:"path" placeholder:"FILE" help:"Write a profile of the player itself to this new file."`
 
 	Scenario string        `group:"In place of a log" placeholder:"NAME" help:"Generate this scenario while it plays. See 'sim generate'."`
@@ -129,12 +129,24 @@ func (c *simRunCmd) checkFlags(line *kong.Context) error {
 	)
 }
 
+// leastCrowdedFleet is a little over the size below which shards take any copy at a meter's address for that meter's.
+const leastCrowdedFleet = 530_000
+
+func (c *simRunCmd) defaultMeters() int {
+	if c.Log != "" {
+		return 0 // its own
+	}
+	return 1_000_000
+}
+
 func (c *simRunCmd) config() (config play.Config, err error) {
 	switch {
 	case c.Meters < 0 || c.Meters > sim.MaxMeters:
 		return config, fmt.Errorf("--meters is %d; want 0 to %d", c.Meters, sim.MaxMeters)
 	case uint64(c.Tape) > memory.TotalMemory()/2:
 		return config, errors.New("--tape can be at most half of this machine's memory")
+	case c.Fleet.Crowd > 0 && cmp.Or(c.Meters, c.defaultMeters()) < leastCrowdedFleet:
+		return config, fmt.Errorf("--crowd needs --meters of %d or more, since a cluster treats a smaller fleet's addresses as sparse", leastCrowdedFleet)
 	case c.Timeline < 0:
 		return config, errors.New("--timeline cannot be negative")
 	}
@@ -168,7 +180,7 @@ func (c *simRunCmd) traffic() (play.Traffic, error) {
 	if err != nil {
 		return play.Traffic{}, err
 	}
-	s.Meters, s.Share = cmp.Or(c.Meters, 1_000_000), sim.Share{Index: c.Share.Index, Of: c.Share.Count}
+	s.Meters, s.Share = cmp.Or(c.Meters, c.defaultMeters()), sim.Share{Index: c.Share.Index, Of: c.Share.Count}
 	return play.FromScenario(fleet, s)
 }
 

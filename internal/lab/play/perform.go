@@ -40,7 +40,7 @@ func (r *run) play(ctx context.Context) error {
 	// running many times a second while the heap is small.
 	ballast := make([]byte, r.Traffic.garbage)
 	defer runtime.KeepAlive(ballast)
-	hugepage.Prefer(6*r.Traffic.garbage + r.Tape)
+	hugepage.Prefer(max(6*r.Traffic.garbage, r.Tape))
 	stations := &stations{Auditor: r.Auditor, tape: r.tape, traffic: r.Traffic, firstID: firstID(r.cast.roster.runs, r.Traffic.share.Index), remember: r.Remember}
 	stations.period, r.Station.Linger = r.Traffic.lingering(r.Station.Linger)
 	tally := newTally(r.Traffic.fleet, r.Traffic.repeatsWithin)

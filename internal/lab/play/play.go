@@ -41,7 +41,7 @@ type Config struct {
 	// Sink, if set, takes the reports in place of the run's own stations, and tells Auditor of them.
 	Sink Sink
 	// Tape is about how many bytes the run may fill to take work out of the load: it encodes the log before, and audits
-	// after. That halves its CPU during the load, and more, for as long as the memory lasts, at 450 bytes a report.
+	// after. That about halves its CPU during a heavy load, for as long as the memory lasts, at 500 bytes a report.
 	// It is off by default, since the run then takes longer, and OnPoint and Auditor lag. Turn it on to overload
 	// a cluster, or to time one that shares this machine. It does not apply with a Sink. See journal/cheap-load.md.
 	Tape int
