@@ -111,7 +111,33 @@ func (m *Model) guessAt(dst []byte, v *view, gap int) *sketch {
 	return s
 }
 
+// likeness is that of the whole reading, or of its best start or end: a collision leaves nothing of the rest.
 func (s *sketch) likeness(guessed, got []byte) float64 {
+	whole := s.wholeLikeness(guessed, got)
+	if whole >= Certain {
+		return whole
+	}
+	evidence := max(s.evidenceFrom(0, 1, guessed, got), s.evidenceFrom(len(s.sure)-1, -1, guessed, got)) - 1
+	// This is nearly the z that chance passes once in 2^evidence tries.
+	if square := 2*math.Ln2*evidence - 4.4; square > 0 {
+		return max(whole, math.Sqrt(square))
+	}
+	return whole
+}
+
+// evidenceFrom returns, in bits, the best likelihood ratio of a stretch that begins at one end of the reading. It weighs a
+// sure bit's being wrong one time in 16 against chance. As with any such ratio, chance reaches e bits once in 2^e tries at most.
+func (s *sketch) evidenceFrom(at, step int, guessed, got []byte) float64 {
+	const unit, right, wrong, hopeless = 10, 9, -30, 160 // in tenths of a bit
+	sum, best := 0, 0
+	for ; uint(at) < uint(len(s.sure)) && sum > best-hopeless; at += step {
+		sum += right*bits.OnesCount8(s.sure[at]) + (wrong-right)*bits.OnesCount8((guessed[at]^got[at])&s.sure[at])
+		best = max(best, sum)
+	}
+	return float64(best) / unit
+}
+
+func (s *sketch) wholeLikeness(guessed, got []byte) float64 {
 	wrong, i, le := 0, 0, binary.LittleEndian
 	for ; i+8 <= len(s.sure); i += 8 {
 		wrong += bits.OnesCount64((le.Uint64(guessed[i:]) ^ le.Uint64(got[i:])) & le.Uint64(s.sure[i:]))

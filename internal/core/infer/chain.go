@@ -67,7 +67,12 @@ var (
 	lostTail      = shape{bursts: 0.5, length: 1e9}
 	symbolBursts  = shape{bursts: 0.6, length: 3.3}
 	sparseSymbols = shape{bursts: 3, length: 1.4}
+	// Another frame spoils nearly all symbols that it overlaps if it is the stronger, and otherwise some.
+	strongerFrame = shape{bursts: 0.6, length: 50, before: 0.12}
+	weakerFrame   = shape{bursts: 8, length: 2}
 	scatteredBits = shape{bursts: 4.5, length: 1}
+	// A drifting carrier has many symbols read one bin off, which is one bit each.
+	drift = shape{bursts: 22, length: 1}
 )
 
 // A chain is a kind of damage as a Markov chain along a grid. Each cell is clear
@@ -99,41 +104,45 @@ func newChains(bits int) (chains [maxSF + 1][]*chain) {
 		c.takes, c.prices = takes, newPrices(newChain(single, s, 1))
 		return c
 	}
-	symbols := func(g *grid, s shape, part, headed, aligned float32) *chain {
+	symbols := func(g *grid, s shape, takes repair.Shares) *chain {
 		c := newChain(g, s, 1)
-		c.takes, c.prices = repair.Shares{HeadedSymbols: part * headed, AlignedSymbols: part * aligned}, newPrices(c)
+		c.takes, c.prices = takes, newPrices(c)
 		return c
 	}
 	anySF := []*chain{
 		runs(pairs, bitBursts, repair.Shares{BitBursts: 1}),
 		runs(pairs, lostTail, repair.Shares{LostTails: 1}),
 		runs(single, scatteredBits, repair.Shares{ScatteredBits: 1}),
+		runs(single, drift, repair.Shares{ScatteredBits: 0.1, LongSymbols: 0.05}),
 	}
 	for sf := range chains {
 		chains[sf] = append(chains[sf], anySF...)
-		add := func(offset int, headed, aligned float32) {
-			g := symbolGrid(bits, frame.BitsPerSymbol(sf), offset)
-			chains[sf] = append(chains[sf], symbols(g, symbolBursts, 0.75, headed, aligned), symbols(g, sparseSymbols, 0.25, headed, aligned))
+		if sf < minSF {
+			continue
 		}
-		// An explicit header's block takes the first SF-7 nibbles.
-		if sf == minSF {
-			add(0, 1, 1)
-		} else if sf > minSF {
-			add(sf-minSF, 1, 0)
-			add(0, 0, 1)
+		// An explicit header's block takes the first SF-7 nibbles, so at SF7 the two grids are one.
+		headed, both := symbolGrid(bits, frame.BitsPerSymbol(sf), sf-minSF), float32(count(sf == minSF))
+		chains[sf] = append(chains[sf],
+			symbols(headed, symbolBursts, repair.Shares{HeadedSymbols: 0.8, AlignedSymbols: 0.8 * both}),
+			symbols(headed, sparseSymbols, repair.Shares{HeadedSymbols: 0.2, AlignedSymbols: 0.2 * both, LoneSymbols: 1}),
+			symbols(headed, strongerFrame, repair.Shares{LongSymbols: 0.6}),
+			symbols(headed, weakerFrame, repair.Shares{LongSymbols: 0.4}))
+		if sf > minSF {
+			aligned := symbolGrid(bits, frame.BitsPerSymbol(sf), 0)
+			chains[sf] = append(chains[sf], symbols(aligned, symbolBursts, repair.Shares{AlignedSymbols: 0.75}), symbols(aligned, sparseSymbols, repair.Shares{AlignedSymbols: 0.25}))
 		}
 	}
 	return chains
 }
 
 // maxChains is the most that one spreading factor has.
-const maxChains = 7
+const maxChains = 10
 
 // share returns how much of the network's damage is of this kind.
 func (c *chain) share(of *repair.Shares) float32 {
 	t := &c.takes
 	return t.BitBursts*of.BitBursts + t.LostTails*of.LostTails + t.ScatteredBits*of.ScatteredBits +
-		t.HeadedSymbols*of.HeadedSymbols + t.AlignedSymbols*of.AlignedSymbols
+		t.HeadedSymbols*of.HeadedSymbols + t.AlignedSymbols*of.AlignedSymbols + t.LoneSymbols*of.LoneSymbols + t.LongSymbols*of.LongSymbols
 }
 
 // prices give the chance of a pattern of flips under a chain. A cell with a flip

@@ -82,3 +82,19 @@ func TestCopiesOfOtherLengthsAreIgnored(t *testing.T) {
 		t.Errorf("%d candidates from no copy", len(got))
 	}
 }
+
+func TestTheSenderIsKnownByAReadingsStartOrEnd(t *testing.T) {
+	const tries = 200
+	r := newRig(t, frame.Spread, 40)
+	for _, lost := range []span{{22, 55}, {4, 44}} {
+		certain := 0
+		for range tries {
+			if m := r.match(r.hear(r.send(nil), lost)); m.Certain() {
+				certain++
+			}
+		}
+		if certain < tries*9/10 {
+			t.Errorf("with bytes %v lost, it is certain of %d senders in %d", lost, certain, tries)
+		}
+	}
+}

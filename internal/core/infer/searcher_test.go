@@ -271,21 +271,21 @@ func TestAHurriedSearchFindsMostOfWhatFullAddsForUnderHalfItsWork(t *testing.T) 
 	}
 }
 
-func TestAWeakMatchHidesNothingThatTwoCopiesShow(t *testing.T) {
-	r, weak, hidden := newRig(t, frame.Lean, 40), 0, 0
+func TestAMatchOfAReadingsStartHidesNothingThatTwoCopiesShow(t *testing.T) {
+	r, matches, hidden := newRig(t, frame.Lean, 40), 0, 0
 	for range 2000 {
 		sent := r.hear(r.hear(r.send(func(s *sim.Sent) {
 			for i := 4 + r.IntN(8); i < len(s.Payload); i++ { // the model is sure of most of these
 				s.Payload[i] = byte(r.Uint32())
 			}
 		}), span{29, 41}), span{12, 24})
-		if m := r.match(sent); m.Found() && !m.Certain() && r.recovers(sent, new(Match), repair.Quick) {
-			if weak++; !r.recovers(sent, m, repair.Quick, repair.Deep) {
+		if m := r.match(sent); m.Found() && r.recovers(sent, new(Match), repair.Quick) {
+			if matches++; !r.recovers(sent, m, repair.Quick, repair.Deep) {
 				hidden++
 			}
 		}
 	}
-	if weak < 100 || hidden > 0 {
-		t.Errorf("%d of %d weak matches hid a frame that blind repair finds", hidden, weak)
+	if matches < 100 || hidden > 0 {
+		t.Errorf("%d of %d matches hid a frame that blind repair finds", hidden, matches)
 	}
 }

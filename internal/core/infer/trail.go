@@ -11,16 +11,17 @@ import (
 // bursts are, and solves for what is in them.
 type trail struct {
 	sweep
-	number  uint64 // no other trail of the decoder has had it
-	drawn   uint32
-	covers  []uint64 // for each solve, the set of cells that it settled
-	doubts  []doubt
-	unknown []float32 // unknown[k] is about how many bits are unknown in the first k cells
+	number   uint64 // no other trail of the decoder has had it
+	drawn    uint32
+	hopeless bool     // see isHopeless
+	covers   []uint64 // for each solve, the set of cells that it settled
+	doubts   []doubt
+	unknown  []float32 // unknown[k] is about how many bits are unknown in the first k cells
 }
 
 func (t *trail) begin(number uint64, c *chain, share float32, ratios []float32) {
 	t.run(c, share, ratios)
-	t.number, t.drawn, t.covers, t.unknown = number, 0, t.covers[:0], t.unknown[:0]
+	t.number, t.drawn, t.hopeless, t.covers, t.unknown = number, 0, false, t.covers[:0], t.unknown[:0]
 }
 
 // tieBreak returns a cell, which is another for each solve.
@@ -32,9 +33,14 @@ func (t *trail) tieBreak() int {
 // guess goes on until the trail has had so many draws. Its first guess is that
 // there is no burst but those that are plain to see.
 func (d *decoder) guess(v *view, t *trail, draws uint32, most float32) {
-	if len(t.covers) == 0 {
+	if len(t.covers) == 0 && !t.hopeless {
 		t.doubts = doubtsOf(t.doubts, t.grid, v.wrong)
-		d.solve(v, t, nil, 0)
+		if t.hopeless = d.isHopeless(t); !t.hopeless {
+			d.solve(v, t, nil, 0)
+		}
+	}
+	if t.hopeless {
+		return
 	}
 	if t.scatters {
 		// Guesses at single bits are nearly always wrong, but each solve tries
@@ -51,6 +57,19 @@ func (d *decoder) guess(v *view, t *trail, draws uint32, most float32) {
 			d.solve(v, t, d.bursts, most)
 		}
 	}
+}
+
+// hopelessBy is how many more unknowns than equations a trail may expect. A search finds one such frame in hundreds.
+const hopelessBy = 14
+
+// isHopeless reports whether a trail's damage has taken too much for the equations.
+func (d *decoder) isHopeless(t *trail) bool {
+	inside, unknown := t.locate(), float32(0)
+	for _, b := range t.doubts {
+		unknown += inside[b.cell] * (1 - abs(2*b.chance-1))
+	}
+	d.work += d.bits
+	return unknown > float32(d.equations)+hopelessBy
 }
 
 // unknowns returns about how many bits are unknown in the bursts.

@@ -15,7 +15,7 @@ type view struct {
 	wrong  []float32 // the chance that a bit of the base is wrong, by all but the base
 	ratios []float32 // how much likelier it is in a burst than in the clear
 	trails []*trail  // likeliest first
-	swept  uint8     // a bit for each of the chains that has one
+	swept  uint16    // a bit for each of the chains that has one
 	room   [maxChains]trail
 
 	mended mended
@@ -35,7 +35,7 @@ type view struct {
 // A helper is another copy, with the kinds of damage that it may have.
 type helper struct {
 	*heard
-	swept uint8
+	swept uint16
 }
 
 const (

@@ -175,6 +175,9 @@ func Prepare(l *frame.Layout) {
 			if c.hasRuns() {
 				ln.runPairs.need(c, ln)
 			}
+			if c.hasTriples(ln) {
+				ln.triples.need(c, ln)
+			}
 		}
 	}
 }
@@ -185,6 +188,9 @@ func TableBytes(l *frame.Layout) int {
 	bytes := 1100*size*size + 30_000*size
 	if size <= runsBytes {
 		bytes += 1500 * size * size
+	}
+	if size <= triplesBytes {
+		bytes += 60 * size * size * size
 	}
 	return bytes
 }

@@ -30,6 +30,7 @@ type line struct {
 	// These are only for a code that is not roomy.
 	cellPairs cellPairs
 	runPairs  runPairs
+	triples   triples
 }
 
 // The priors are broad on purpose. They only order the search: every solution

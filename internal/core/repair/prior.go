@@ -15,6 +15,9 @@ const (
 	alignedSymbols      // and in blocks that start with the frame
 	lostTails
 	scatteredBits
+	// The last two are in blocks that follow an explicit header.
+	loneSymbols // a few, anywhere, as from noise
+	longSymbols // many or most of those in a long stretch, as from another frame
 	kindCount
 )
 
@@ -28,7 +31,9 @@ var gapClasses = [...]struct {
 // These match verify.Near.
 const leastGap, gapLimit = -4, 28
 
-var usualKinds = [kindCount]float32{bitBursts: 0.46, headedSymbols: 0.22, alignedSymbols: 0.22, lostTails: 0.04, scatteredBits: 0.06}
+var usualKinds = [kindCount]float32{
+	bitBursts: 0.4, headedSymbols: 0.19, alignedSymbols: 0.19, lostTails: 0.04, scatteredBits: 0.05, loneSymbols: 0.05, longSymbols: 0.08,
+}
 
 const (
 	// A DamagePrior follows about the last memory copies. The usual shares always count
@@ -50,6 +55,8 @@ type Shares struct {
 	BitBursts, LostTails, ScatteredBits float32
 	// Bursts of symbols, in blocks that follow an explicit header or start with the frame.
 	HeadedSymbols, AlignedSymbols float32
+	// A few symbols anywhere, and many of those in a long stretch.
+	LoneSymbols, LongSymbols float32
 }
 
 // Shares returns how often each kind of damage is expected.
@@ -57,6 +64,7 @@ func (h *DamagePrior) Shares() Shares {
 	return Shares{
 		BitBursts: h.share(bitBursts), LostTails: h.share(lostTails), ScatteredBits: h.share(scatteredBits),
 		HeadedSymbols: h.share(headedSymbols), AlignedSymbols: h.share(alignedSymbols),
+		LoneSymbols: h.share(loneSymbols), LongSymbols: h.share(longSymbols),
 	}
 }
 
@@ -143,7 +151,9 @@ func (p *priors) set(h DamagePrior) {
 		p.shares[k] = h.share(k)
 		p.costs[k] = -log2(float64(p.shares[k]))
 	}
-	p.either = -log2(float64(p.shares[headedSymbols] + p.shares[alignedSymbols]))
+	// Most lone symbols come in ones and twos, which the searches for bursts find.
+	bursts := p.shares[headedSymbols] + p.shares[loneSymbols]
+	p.costs[headedSymbols], p.either = -log2(float64(bursts)), -log2(float64(bursts+p.shares[alignedSymbols]))
 	for i := range p.gains {
 		p.gains[i] = noGain
 	}

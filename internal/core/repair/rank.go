@@ -137,12 +137,17 @@ func (s *search) copyCost(i int, sent *pattern) float32 {
 func (s *search) eachCost(i int, sent *pattern, rarest float32, visit func([]kind, float32)) {
 	visit(scattered, s.scatterCosts[s.distance(sent, &s.heard[i])])
 	onLine := func(ln *line) {
-		if s.priors.cost(ln.kinds) > rarest {
+		headed := ln.kinds[0] == headedSymbols
+		if s.priors.cost(ln.kinds) > rarest && (!headed || min(s.priors.costs[loneSymbols], s.priors.costs[longSymbols]) > rarest) {
 			return
 		}
 		var positions pattern
 		s.project(&positions, ln, sent, &s.heard[i])
-		visit(ln.kinds, ln.cost(positions[:s.words]))
+		if visit(ln.kinds, ln.cost(positions[:s.words])); headed {
+			wrong := ln.wrongSymbols(positions[:s.words])
+			visit(lone, ln.loneCost(wrong))
+			visit(long, ln.longCost(wrong))
+		}
 	}
 	for _, ln := range s.linesAt(s.copies[i].SF) {
 		onLine(ln)
@@ -150,4 +155,4 @@ func (s *search) eachCost(i int, sent *pattern, rarest float32, visit func([]kin
 	onLine(s.tailLine)
 }
 
-var scattered = []kind{scatteredBits}
+var scattered, lone, long = []kind{scatteredBits}, []kind{loneSymbols}, []kind{longSymbols}

@@ -81,17 +81,21 @@ func (p *runPairs) add(ln *line, pair [2]run) {
 		}
 	}
 	p.pairs, p.chunks = append(p.pairs, pair), append(p.chunks, chunks)
-	// The hash is random where the basis leaves it free, and zero for each of its rows.
+	b.appendHash(&p.hashes)
+}
+
+// appendHash adds, to each equation's list, its part of a hash that is zero for each row of the basis, and random where that leaves it free.
+func (b *wordBasis) appendHash(byEquation *[64][]byte) {
 	var hash [64]byte
 	for e := range hash {
-		hash[e] = byte(scramble(e + len(p.pairs)))
+		hash[e] = byte(scramble(e + len(byEquation[e]) + 1))
 		if row := b.values[e]; row != 0 {
 			hash[e] = 0
 			for rest := row &^ (1 << e); rest != 0; rest &= rest - 1 {
 				hash[e] ^= hash[bits.TrailingZeros64(rest)]
 			}
 		}
-		p.hashes[e] = append(p.hashes[e], hash[e])
+		byEquation[e] = append(byEquation[e], hash[e])
 	}
 }
 
@@ -122,24 +126,25 @@ func (b *wordBasis) add(value, of uint64) {
 
 // twoRuns offers the pairs of bursts that explain the view's base, if it has the next counter of a meter at its address.
 func (s *pairSearch) twoRuns() {
+	s.supposing(func(ln *line) bool { return s.hasRuns() && s.priors.cost(ln.kinds) <= runsRarest }, s.runsFor)
+}
+
+// supposing runs a step on some of the view's lines, with the syndrome that it has under each likely meter's next counter.
+func (s *pairSearch) supposing(on func(*line) bool, step func(ln *line, syndrome uint64, least float32)) {
 	c := s.view.counters
-	if s.sparing || c == nil || !c.listed() || s.priors.gains[0] < supposedGain || len(s.unknownPrefix) > 0 || !s.hasRuns() {
+	if s.sparing || c == nil || !c.listed() || s.priors.gains[0] < supposedGain || len(s.unknownPrefix) > 0 {
 		return
 	}
 	// It has few solutions, so even Full can afford the least likely.
 	defer func(least float32) { s.least = least }(s.least)
-	if len(s.copies) == 1 {
+	if s.lone {
 		s.least = min(s.least, runsWorth)
 	}
 	least := s.least - s.priors.gains[0] + c.crowdCost
 	for _, ln := range s.view.lines {
-		if s.priors.cost(ln.kinds) > runsRarest {
-			continue
-		}
-		ln.runPairs.need(s.code, ln)
 		for i, next := range c.next[:min(c.meters, mostSupposed)] {
-			if c.cost(i) <= runsRarest {
-				s.runsFor(ln, supposed(s.view.syndrome, s.view.counter^next), least)
+			if on(ln) && c.cost(i) <= runsRarest && !s.done() {
+				step(ln, supposed(s.view.syndrome, s.view.counter^next), least)
 			}
 		}
 	}
@@ -147,6 +152,7 @@ func (s *pairSearch) twoRuns() {
 
 func (s *pairSearch) runsFor(ln *line, syndrome uint64, least float32) {
 	p := &ln.runPairs
+	p.need(s.code, ln)
 	for at := range s.sieve(p.hashes[:], vec{Lo: syndrome}) {
 		if s.view.marks&^p.chunks[at] == 0 {
 			s.solveRuns(ln, p.pairs[at], syndrome, least)

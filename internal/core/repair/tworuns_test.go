@@ -45,3 +45,46 @@ func TestTwoRunsOfSymbolsAreFoundWithTheExpectedCounter(t *testing.T) {
 		}
 	}
 }
+
+// learnFrom teaches the bench's prior some damage at SF8.
+func (b *bench) learnFrom(mask func() []byte) {
+	for range 100 {
+		sent, _, _ := b.format.Encode(nil, b.session(), frame.Uplink{FCnt: b.Uint32(), Payload: b.random(40), SF: 8})
+		b.Learn(&b.hints.DamagePrior, b.layout, b.expecting(sent, b.hear(sent, mask(), 8), 0), sent)
+	}
+}
+
+func TestThreeLoneSymbolsAreFoundWhereTheNetworkHasThem(t *testing.T) {
+	const tries = 100
+	b := newBench(frame.Default(), frame.Full, 5)
+	b.layout = frame.Default().Filled(8)
+	three := func() []byte {
+		return b.wrongSymbols([2]int{4 + b.IntN(12), 1}, [2]int{18 + b.IntN(14), 1}, [2]int{34 + b.IntN(16), 1})
+	}
+	b.learnFrom(three)
+	if shares := b.hints.DamagePrior.Shares(); shares.LoneSymbols < 0.8 {
+		t.Errorf("it has learnt %+v", shares)
+	}
+	found := 0
+	for range tries {
+		sent, _, _ := b.format.Encode(nil, b.session(), frame.Uplink{FCnt: b.Uint32(), Payload: b.random(40), SF: 8})
+		if b.finds(sent, []repair.Copy{b.expecting(sent, b.hear(sent, three(), 8), 0)}, repair.Full) {
+			found++
+		}
+	}
+	if found < tries*95/100 {
+		t.Errorf("%d of %d found", found, tries)
+	}
+}
+
+func TestCollisionsAreLearntAsLongDamage(t *testing.T) {
+	b := newBench(frame.Default(), frame.Full, 5)
+	b.layout = frame.Default().Filled(8)
+	b.learnFrom(func() []byte { // the other frame's downchirps spoil nothing
+		start := 4 + b.IntN(20)
+		return b.wrongSymbols([2]int{start, 8}, [2]int{start + 10, 42 - start})
+	})
+	if shares := b.hints.DamagePrior.Shares(); shares.LongSymbols < 0.5 {
+		t.Errorf("it has learnt %+v", shares)
+	}
+}

@@ -168,7 +168,7 @@ func (g *group) certain() bool { return g.senderKnown || g.match != nil && g.mat
 // identified reports whether a match makes a group worth searching, whatever
 // its copies look like. A fingerprint in the index adds to the likeness.
 func identified(m *infer.Match, referred bool) bool {
-	return m != nil && (m.Certain() || referred && m.Found())
+	return m != nil && (m.Certain() || m.Found() && (referred || m.FCnt == m.Next))
 }
 
 func (g *group) referred() bool {
