@@ -190,7 +190,7 @@ const (
 	// The node is overloaded. Hold back all reports of this kind, live or backlog,
 	// unless the receipt closes the lots of those that were refused.
 	RefusalReason_REFUSAL_REASON_OVERLOADED RefusalReason = 3
-	// The reports' shard has no leader or is behind. They may have been stored;
+	// The reports' shard has no leader or is full. They may have been stored;
 	// a resend is harmless. Other reports need not wait.
 	RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE RefusalReason = 4
 	RefusalReason_REFUSAL_REASON_DISK_FULL         RefusalReason = 5
@@ -280,6 +280,8 @@ type ReportBatch struct {
 	Spool *Spool `protobuf:"bytes,12,opt,name=spool,proto3" json:"spool,omitempty"`
 	// Asks for turns. Send it whenever it changes, in a batch with no reports if need be.
 	Backlog *Backlog `protobuf:"bytes,13,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	// From now on the station holds back the reports whose Refusal names a shard, until an Invitation comes. Once a stream is enough.
+	TakesInvitations bool `protobuf:"varint,14,opt,name=takes_invitations,json=takesInvitations,proto3" json:"takes_invitations,omitempty"`
 	// The address in each downlink that the gateway has refused as late since the last batch, or 0 if that is not known. At most 256.
 	LateAnswers []uint32 `protobuf:"fixed32,40,rep,packed,name=late_answers,json=lateAnswers,proto3" json:"late_answers,omitempty"`
 	// These reports answer a Recall, so they were heard before the restore, whatever their wait says.
@@ -388,6 +390,13 @@ func (x *ReportBatch) GetBacklog() *Backlog {
 		return x.Backlog
 	}
 	return nil
+}
+
+func (x *ReportBatch) GetTakesInvitations() bool {
+	if x != nil {
+		return x.TakesInvitations
+	}
+	return false
 }
 
 func (x *ReportBatch) GetLateAnswers() []uint32 {
@@ -989,6 +998,8 @@ type Receipt struct {
 	// In the first receipt: the node answers a Backlog with turns.
 	GivesTurns bool  `protobuf:"varint,12,opt,name=gives_turns,json=givesTurns,proto3" json:"gives_turns,omitempty"`
 	Turn       *Turn `protobuf:"bytes,13,opt,name=turn,proto3" json:"turn,omitempty"`
+	// They may be for reports that this receipt refuses.
+	Invitations []*Invitation `protobuf:"bytes,14,rep,name=invitations,proto3" json:"invitations,omitempty"`
 	// In the first receipt of a restored cluster.
 	Recall *Recall `protobuf:"bytes,30,opt,name=recall,proto3" json:"recall,omitempty"`
 	// The node's time of day in Unix seconds, for a later Recall. It comes with acknowledgements, and holds until the next.
@@ -1123,6 +1134,13 @@ func (x *Receipt) GetTurn() *Turn {
 	return nil
 }
 
+func (x *Receipt) GetInvitations() []*Invitation {
+	if x != nil {
+		return x.Invitations
+	}
+	return nil
+}
+
 func (x *Receipt) GetRecall() *Recall {
 	if x != nil {
 		return x.Recall
@@ -1202,8 +1220,11 @@ type Refusal struct {
 	Ids    []uint64               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
 	Reason RefusalReason          `protobuf:"varint,2,opt,name=reason,proto3,enum=reweave.v1.RefusalReason" json:"reason,omitempty"`
 	// When to offer the reports again; 0, for never, only with MALFORMED.
-	RetryAfterMs  uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
-	Detail        string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	RetryAfterMs uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	Detail       string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	// Their shard, if it takes no more reports for now, and retry_after_ms is then an estimate. If the
+	// station takes invitations, the node has counted these reports, and invites as many back on this stream.
+	Shard         *uint32 `protobuf:"varint,5,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1266,12 +1287,72 @@ func (x *Refusal) GetDetail() string {
 	return ""
 }
 
+func (x *Refusal) GetShard() uint32 {
+	if x != nil && x.Shard != nil {
+		return *x.Shard
+	}
+	return 0
+}
+
+// Invitation says that a shard has room for so many of the reports that were refused for its sake.
+type Invitation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Reports       uint32                 `protobuf:"varint,2,opt,name=reports,proto3" json:"reports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Invitation) Reset() {
+	*x = Invitation{}
+	mi := &file_station_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Invitation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Invitation) ProtoMessage() {}
+
+func (x *Invitation) ProtoReflect() protoreflect.Message {
+	mi := &file_station_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
+func (*Invitation) Descriptor() ([]byte, []int) {
+	return file_station_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Invitation) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Invitation) GetReports() uint32 {
+	if x != nil {
+		return x.Reports
+	}
+	return 0
+}
+
 var File_station_proto protoreflect.FileDescriptor
 
 const file_station_proto_rawDesc = "" +
 	"\n" +
 	"\rstation.proto\x12\n" +
-	"reweave.v1\x1a\fresend.proto\x1a\x0etopology.proto\"\xf7\x03\n" +
+	"reweave.v1\x1a\fresend.proto\x1a\x0etopology.proto\"\xa4\x04\n" +
 	"\vReportBatch\x12,\n" +
 	"\areports\x18\x01 \x03(\v2\x12.reweave.v1.ReportR\areports\x12\x1b\n" +
 	"\twaited_ms\x18\x02 \x01(\rR\bwaitedMs\x12\x17\n" +
@@ -1283,7 +1364,8 @@ const file_station_proto_rawDesc = "" +
 	"\x0fwaited_longer_s\x18\x06 \x01(\rR\rwaitedLongerS\x12%\n" +
 	"\x0ewait_uncertain\x18\a \x01(\bR\rwaitUncertain\x12'\n" +
 	"\x05spool\x18\f \x01(\v2\x11.reweave.v1.SpoolR\x05spool\x12-\n" +
-	"\abacklog\x18\r \x01(\v2\x13.reweave.v1.BacklogR\abacklog\x12!\n" +
+	"\abacklog\x18\r \x01(\v2\x13.reweave.v1.BacklogR\abacklog\x12+\n" +
+	"\x11takes_invitations\x18\x0e \x01(\bR\x10takesInvitations\x12!\n" +
 	"\flate_answers\x18( \x03(\aR\vlateAnswers\x12\x1a\n" +
 	"\brecalled\x18\x1e \x01(\bR\brecalled\x123\n" +
 	"\tresending\x18\x1f \x01(\v2\x15.reweave.v1.ResendingR\tresending\"v\n" +
@@ -1343,7 +1425,7 @@ const file_station_proto_rawDesc = "" +
 	"\x05_tmmsB\b\n" +
 	"\x06_ftimeB\a\n" +
 	"\x05_jverB\x06\n" +
-	"\x04_crcJ\x04\b\r\x10\x0e\"\xd1\x04\n" +
+	"\x04_crcJ\x04\b\r\x10\x0e\"\x8b\x05\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05acked\x18\x01 \x03(\x04R\x05acked\x12-\n" +
 	"\arefused\x18\x02 \x03(\v2\x13.reweave.v1.RefusalR\arefused\x12\x12\n" +
@@ -1360,7 +1442,8 @@ const file_station_proto_rawDesc = "" +
 	"\rnext_pulse_us\x18\v \x01(\rR\vnextPulseUs\x12\x1f\n" +
 	"\vgives_turns\x18\f \x01(\bR\n" +
 	"givesTurns\x12$\n" +
-	"\x04turn\x18\r \x01(\v2\x10.reweave.v1.TurnR\x04turn\x12*\n" +
+	"\x04turn\x18\r \x01(\v2\x10.reweave.v1.TurnR\x04turn\x128\n" +
+	"\vinvitations\x18\x0e \x03(\v2\x16.reweave.v1.InvitationR\vinvitations\x12*\n" +
 	"\x06recall\x18\x1e \x01(\v2\x12.reweave.v1.RecallR\x06recall\x12\x17\n" +
 	"\aclock_s\x18\x1f \x01(\rR\x06clockS\x12\x1b\n" +
 	"\tsame_zone\x18\x14 \x03(\tR\bsameZone\x126\n" +
@@ -1368,12 +1451,18 @@ const file_station_proto_rawDesc = "" +
 	"forwarding\x18( \x01(\x0e2\x16.reweave.v1.ForwardingR\n" +
 	"forwarding\"\x1b\n" +
 	"\x05Peers\x12\x12\n" +
-	"\x04lost\x18\x01 \x03(\rR\x04lost\"\x8c\x01\n" +
+	"\x04lost\x18\x01 \x03(\rR\x04lost\"\xb1\x01\n" +
 	"\aRefusal\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x121\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.reweave.v1.RefusalReasonR\x06reason\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail*B\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x19\n" +
+	"\x05shard\x18\x05 \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
+	"\x06_shard\"<\n" +
+	"\n" +
+	"Invitation\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
+	"\areports\x18\x02 \x01(\rR\areports*B\n" +
 	"\x05Relay\x12\x15\n" +
 	"\x11RELAY_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eRELAY_ANSWERED\x10\x01\x12\x0e\n" +
@@ -1414,7 +1503,7 @@ func file_station_proto_rawDescGZIP() []byte {
 }
 
 var file_station_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_station_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_station_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_station_proto_goTypes = []any{
 	(Relay)(0),          // 0: reweave.v1.Relay
 	(Forwarding)(0),     // 1: reweave.v1.Forwarding
@@ -1430,32 +1519,34 @@ var file_station_proto_goTypes = []any{
 	(*Receipt)(nil),     // 11: reweave.v1.Receipt
 	(*Peers)(nil),       // 12: reweave.v1.Peers
 	(*Refusal)(nil),     // 13: reweave.v1.Refusal
-	(*Resending)(nil),   // 14: reweave.v1.Resending
-	(*Revocation)(nil),  // 15: reweave.v1.Revocation
-	(*Recall)(nil),      // 16: reweave.v1.Recall
+	(*Invitation)(nil),  // 14: reweave.v1.Invitation
+	(*Resending)(nil),   // 15: reweave.v1.Resending
+	(*Revocation)(nil),  // 16: reweave.v1.Revocation
+	(*Recall)(nil),      // 17: reweave.v1.Recall
 }
 var file_station_proto_depIdxs = []int32{
 	9,  // 0: reweave.v1.ReportBatch.reports:type_name -> reweave.v1.Report
 	8,  // 1: reweave.v1.ReportBatch.position:type_name -> reweave.v1.Position
 	7,  // 2: reweave.v1.ReportBatch.spool:type_name -> reweave.v1.Spool
 	5,  // 3: reweave.v1.ReportBatch.backlog:type_name -> reweave.v1.Backlog
-	14, // 4: reweave.v1.ReportBatch.resending:type_name -> reweave.v1.Resending
+	15, // 4: reweave.v1.ReportBatch.resending:type_name -> reweave.v1.Resending
 	2,  // 5: reweave.v1.Report.crc:type_name -> reweave.v1.RadioCRC
 	0,  // 6: reweave.v1.Radio.relay:type_name -> reweave.v1.Relay
 	13, // 7: reweave.v1.Receipt.refused:type_name -> reweave.v1.Refusal
-	15, // 8: reweave.v1.Receipt.barred:type_name -> reweave.v1.Revocation
+	16, // 8: reweave.v1.Receipt.barred:type_name -> reweave.v1.Revocation
 	12, // 9: reweave.v1.Receipt.peers:type_name -> reweave.v1.Peers
 	6,  // 10: reweave.v1.Receipt.turn:type_name -> reweave.v1.Turn
-	16, // 11: reweave.v1.Receipt.recall:type_name -> reweave.v1.Recall
-	1,  // 12: reweave.v1.Receipt.forwarding:type_name -> reweave.v1.Forwarding
-	3,  // 13: reweave.v1.Refusal.reason:type_name -> reweave.v1.RefusalReason
-	4,  // 14: reweave.v1.Station.Offer:input_type -> reweave.v1.ReportBatch
-	11, // 15: reweave.v1.Station.Offer:output_type -> reweave.v1.Receipt
-	15, // [15:16] is the sub-list for method output_type
-	14, // [14:15] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	14, // 11: reweave.v1.Receipt.invitations:type_name -> reweave.v1.Invitation
+	17, // 12: reweave.v1.Receipt.recall:type_name -> reweave.v1.Recall
+	1,  // 13: reweave.v1.Receipt.forwarding:type_name -> reweave.v1.Forwarding
+	3,  // 14: reweave.v1.Refusal.reason:type_name -> reweave.v1.RefusalReason
+	4,  // 15: reweave.v1.Station.Offer:input_type -> reweave.v1.ReportBatch
+	11, // 16: reweave.v1.Station.Offer:output_type -> reweave.v1.Receipt
+	16, // [16:17] is the sub-list for method output_type
+	15, // [15:16] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_station_proto_init() }
@@ -1467,13 +1558,14 @@ func file_station_proto_init() {
 	file_topology_proto_init()
 	file_station_proto_msgTypes[3].OneofWrappers = []any{}
 	file_station_proto_msgTypes[6].OneofWrappers = []any{}
+	file_station_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_station_proto_rawDesc), len(file_station_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -95,6 +95,7 @@ type Station struct {
 	fresh, late, backlog queue
 	withheld             queue // fresh, but their lots are closed
 	refused              retries
+	held                 held
 	// A withdrawn report stays in flight until its node answers or its link ends. Answers name only
 	// ids, and come in any order, so a new report with its id is a namesake until then, and is not sent.
 	withdrawn map[uint64]*pending
@@ -158,6 +159,7 @@ func newStation(credential *Credential, options StationOptions) *Station {
 		credential:      credential,
 		options:         options,
 		reports:         map[uint64]*pending{},
+		held:            held{byShard: map[uint32]*queue{}},
 		withdrawn:       map[uint64]*pending{},
 		recalled:        recalling{namesakes: map[uint64]*pending{}},
 		liveThrottle:    throttle{window: firstWindow},

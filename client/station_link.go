@@ -31,6 +31,7 @@ type link struct {
 	barred    atomic.Pointer[[]*api.Revocation] // its node's list, if that has grown since
 	dismissed bool                              // its node has asked the station to move
 	suspected bool                              // the standby's node has lost its node
+	invites   bool                              // its node has been told that the station takes invitations
 	ready     sync.Once                         // tells OnConnection
 
 	live, backlog queue // in flight
@@ -112,8 +113,9 @@ func (s *Station) use(l *link) {
 	if s.link != nil && s.link.dismissed {
 		// A node that is cut off or slow fills up and refuses, which says nothing of the next.
 		s.liveThrottle, s.backlogThrottle = throttle{window: max(s.liveThrottle.window, firstWindow)}, throttle{window: firstWindow}
-		s.hasten(0, now)
+		s.hasten(now)
 	}
+	s.releaseAll(now)
 	if !s.narrowAt.IsZero() && !now.Before(s.narrowAt) {
 		s.liveThrottle.restart()
 	}
@@ -314,7 +316,7 @@ func (s *Station) settle(l *link, r *api.Receipt) {
 	throttled, waiting := s.liveRoom(l) < s.liveWaiting(), s.liveWaiting()
 	for _, id := range r.Acked {
 		if p := s.land(l, id, now); p != nil {
-			s.relent(l, p, now)
+			s.throttleOf(l, p).acked(now)
 			if s.remember(l, p, now); !p.isRecalled() {
 				acked = append(acked, id)
 			}
@@ -324,6 +326,9 @@ func (s *Station) settle(l *link, r *api.Receipt) {
 	}
 	for _, refusal := range r.Refused {
 		s.refuse(l, refusal, now)
+	}
+	if l == s.link {
+		s.hearInvitations(r.Invitations, now)
 	}
 	l.answers.add(inFlight-l.inFlight(), now)
 	if throttled || s.liveWaiting() > waiting {

@@ -9,16 +9,13 @@ import (
 
 // A node's retry time alone is not enough: a station that resent all that it
 // holds, each time, would multiply the load just when there is too much. So a
-// refusal that is about the station or the node closes a throttle, and one that
-// is about the reports makes those reports wait longer and longer.
+// refusal that is about the station or the node closes a throttle, one that is about
+// a shard waits for an invitation, and one that is about the reports makes them wait longer and longer.
 
 // throttle is the congestion window of one kind of report, live or backlog.
 type throttle struct {
 	hold   time.Time // nothing is sent before it
 	window float64   // how many may be in flight
-	// Until cloggedUntil, a full window shows only that some shards are waiting, and not that the link or the node is busy.
-	cloggedUntil time.Time
-	ackedAt      time.Time
 }
 
 const (
@@ -36,19 +33,15 @@ func (t *throttle) close(until time.Time, inFlight int, now time.Time) {
 	if !t.hold.After(now) {
 		t.window = max(min(t.window, float64(inFlight))/2, leastWindow)
 	}
-	t.hold, t.cloggedUntil = later(t.hold, until), time.Time{}
+	t.hold = later(t.hold, until)
 }
-
-// failed takes back one acknowledgement's growth. So one shard's trouble leaves
-// the window wide, and that of most shards narrows it.
-func (t *throttle) failed() { t.window = max(t.window-1, min(t.window, firstWindow)) }
 
 func (t *throttle) acked(now time.Time) {
 	step := 1.0
 	if now.Before(t.hold.Add(backOffFor)) {
 		step /= t.window
 	}
-	t.window, t.ackedAt = min(t.window+step, DefaultMaxPending), now
+	t.window = min(t.window+step, DefaultMaxPending)
 }
 
 func (t *throttle) restart() { t.window = min(t.window, firstWindow) }
@@ -65,10 +58,7 @@ func (s *Station) throttleOf(l *link, p *pending) *throttle {
 
 // retries holds refused reports, each queue in order of retryAt. Queue 0 has
 // the waits that nodes gave, and queue k a wait of retryStep<<k, up to 16 s.
-type retries struct {
-	queues   [8]queue
-	hastened time.Time
-}
+type retries struct{ queues [8]queue }
 
 const (
 	retryStep = 125 * time.Millisecond
@@ -93,8 +83,7 @@ func (r *retries) add(p *pending, wait time.Duration, patient bool, now time.Tim
 	if !isBacklog(p.heard, now) {
 		allowed /= 4
 	}
-	// Few waiting reports can afford to ask often, and among many, the first few
-	// do. So some report soon finds that the trouble is over.
+	// Few waiting reports can afford to ask often.
 	allowed = min(allowed, max(time.Second, time.Duration(r.size())*time.Second/retryRate))
 	q := &r.queues[0]
 	for k := 1; patient && k < len(r.queues) && retryStep<<k <= allowed; k++ {
@@ -125,25 +114,10 @@ func (s *Station) requeue(p *pending, now time.Time) {
 	s.queueFor(p, now).push(p)
 }
 
-// relent notes an acknowledgement. That of a report which had been refused
-// shows that some trouble is over, so those on long waits try again, though
-// not often, since theirs may be another trouble.
-func (s *Station) relent(l *link, p *pending, now time.Time) {
-	const hastenEvery = time.Second
-	s.throttleOf(l, p).acked(now)
-	if p.refusedSince.IsZero() || now.Sub(s.refused.hastened) < hastenEvery {
-		return
-	}
-	s.refused.hastened = now
-	s.hasten(1, now)
-}
-
-// hasten ends the wait of the refused reports in the given queue and those after it.
-func (s *Station) hasten(from int, now time.Time) {
-	for k := from; k < len(s.refused.queues); k++ {
-		for q := &s.refused.queues[k]; q.head != nil; {
-			s.requeue(q.head, now)
-		}
+// hasten ends the wait of the refused reports.
+func (s *Station) hasten(now time.Time) {
+	for p := s.refused.next(); p != nil; p = s.refused.next() {
+		s.requeue(p, now)
 	}
 }
 
@@ -167,28 +141,24 @@ func (s *Station) refuse(l *link, r *api.Refusal, now time.Time) {
 	wait := time.Duration(max(r.RetryAfterMs, 1)) * time.Millisecond
 	limited := r.Reason == api.RefusalReason_REFUSAL_REASON_STATION_LIMIT
 	overloaded := r.Reason == api.RefusalReason_REFUSAL_REASON_OVERLOADED && l == s.link
-	waiting := r.Reason == api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE
-	// The backlog of waiting shards only grows, and would fill a narrow window. So that stays wide while the others' gets through.
-	staysWide := waiting && now.Sub(s.backlogThrottle.ackedAt) < paceSpan
 	some, live := false, false
 	for _, id := range ids {
 		switch p := s.reports[id]; {
 		case !l.carries(p): // the node has named it twice
 		case overloaded && p.lot.IsClosed(s.closed.lots): // it waits for its lot, and the others need not
 			s.requeue(p, now)
+		case r.Shard != nil && l == s.link:
+			s.hold(p, *r.Shard, wait, now)
+		case r.Shard != nil: // the node that would invite it has been left
+			s.requeue(p, now)
+			wait = 0
 		default:
 			some, live = true, live || p.in == &l.live
-			if p.in == &l.live || !staysWide {
-				s.throttleOf(l, p).failed()
-			}
 			s.refused.add(p, wait, !limited && !overloaded, now)
 		}
 	}
 	if overloaded && live {
 		l.strainedUntil = now.Add(strainLasts)
-	}
-	if live && waiting && !now.Before(l.strainedUntil) {
-		s.liveThrottle.cloggedUntil = now.Add(paceSpan)
 	}
 	if limited || overloaded && some {
 		s.backlogThrottle.close(now.Add(wait), backlogInFlight, now)

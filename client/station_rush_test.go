@@ -1,14 +1,12 @@
 package client
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/admit"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // These are one core's part of Fernmoor's cluster, which acknowledges 2.7 times what its stations hear.
@@ -23,6 +21,7 @@ type rushStation struct {
 	heard   []time.Time // by id
 	receipt api.Receipt
 	queued  int
+	held    inviter
 }
 
 // rushNode admits by the real controller, and then acknowledges in order, at a fixed rate.
@@ -44,7 +43,8 @@ func (n *rushNode) read(s *rushStation, shut bool) {
 		}
 		refusal := &api.Refusal{Ids: append([]uint64(nil), b.ids...), Reason: api.RefusalReason_REFUSAL_REASON_OVERLOADED, RetryAfterMs: 200}
 		if shut {
-			refusal.Reason, refusal.RetryAfterMs = api.RefusalReason_REFUSAL_REASON_RECOVERING, 1000
+			refusal.Reason, refusal.RetryAfterMs, refusal.Shard = api.RefusalReason_REFUSAL_REASON_RECOVERING, 1000, new(uint32(0))
+			s.held[0] += uint32(len(b.ids))
 		}
 		if shut || !n.gauge.Allows(s.queued, rushStations, b.trailer.WaitedMs > api.BacklogAfterMs) {
 			s.receipt.Refused = append(s.receipt.Refused, refusal)
@@ -72,7 +72,7 @@ func longestWaitAfterOpening(t *testing.T, shutFor time.Duration) (longest time.
 	var node rushNode
 	stations := make([]*rushStation, rushStations)
 	for i := range stations {
-		stations[i] = &rushStation{Station: newStation(nil, StationOptions{})}
+		stations[i] = &rushStation{Station: newStation(nil, StationOptions{}), held: make(inviter, 1)}
 		stations[i].link = &link{watching: true}
 	}
 	start := time.Now()
@@ -87,6 +87,7 @@ func longestWaitAfterOpening(t *testing.T, shutFor time.Duration) (longest time.
 			}
 		}
 		for i, s := range stations {
+			s.receipt.Invitations = s.held.invite(func(uint64) bool { return time.Now().After(opened) && node.gauge.Allows(0, rushStations, true) })
 			s.settle(s.link, &s.receipt)
 			s.receipt.Reset()
 			for hears := [...]int{1, 1, 2, 2, 3, 12}[i%6]; onAir && hears > 0; hears-- {
@@ -142,7 +143,7 @@ func backlogBesideWaitingShards(t *testing.T, waiting, oldPerTrip, oldWaiting ui
 	const trip, perTrip, tripsToRefuse, trips, firstOld = 100 * time.Millisecond, 17, 15, 200, 1 << 30
 	onLotRig(t, func(r lotRig) {
 		var id uint64
-		receipts := make([]api.Receipt, trips+tripsToRefuse)
+		receipts, node := make([]api.Receipt, trips+tripsToRefuse), make(inviter, 12)
 		for i := range trips {
 			time.Sleep(trip)
 			r.settle(r.link, &receipts[i])
@@ -153,15 +154,17 @@ func backlogBesideWaitingShards(t *testing.T, waiting, oldPerTrip, oldWaiting ui
 			for n := uint64(0); i >= trips/2 && n < oldPerTrip; n++ {
 				r.offer(time.Hour, firstOld+uint64(i)*oldPerTrip+n)
 			}
-			refusal := &api.Refusal{Reason: api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE, RetryAfterMs: 200}
-			receipts[i+tripsToRefuse].Refused = []*api.Refusal{refusal}
+			refusals := &receipts[i+1]
+			if i < tripsToRefuse { // until the credit binds
+				refusals = &receipts[i+tripsToRefuse]
+			}
 			for b := (&batch{more: true}); b.more; {
 				r.nextBatch(b, time.Now())
 				for _, id := range b.ids {
 					if id >= firstOld && id%12 >= oldWaiting {
 						sent++
 					} else if id%12 < waiting {
-						refusal.Ids = append(refusal.Ids, id)
+						refusals.Refused = append(refusals.Refused, node.refuse(&api.Refusal{Reason: api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE, RetryAfterMs: 200}, id))
 						continue
 					}
 					receipts[i+1].Acked = append(receipts[i+1].Acked, id)
@@ -172,22 +175,12 @@ func backlogBesideWaitingShards(t *testing.T, waiting, oldPerTrip, oldWaiting ui
 	return sent
 }
 
-// Their reports keep coming back as late ones, so some are always held back.
 func TestBacklogMovesWhileSomeShardsWait(t *testing.T) {
-	const most = 75 // the live window still fills now and then
-	for _, waiting := range []uint64{2, 4} {
-		if sent := backlogBesideWaitingShards(t, waiting, 1, 0); sent < most {
+	for _, waiting := range []uint64{2, 4, 6, 11} {
+		if sent := backlogBesideWaitingShards(t, waiting, 1, 0); sent < 100 {
 			t.Errorf("beside %d waiting shards, %d of 100 old reports were sent", waiting, sent)
 		}
 	}
-	knownbug.Expect(t, "waiting-shards-slow-backlog", func() error {
-		for _, waiting := range []uint64{6, 11} {
-			if sent := backlogBesideWaitingShards(t, waiting, 1, 0); sent < most {
-				return fmt.Errorf("beside %d waiting shards, %d of 100 old reports were sent", waiting, sent)
-			}
-		}
-		return nil
-	})
 }
 
 func TestADeepBacklogDrainsWhileManyShardsWait(t *testing.T) {
@@ -195,7 +188,7 @@ func TestADeepBacklogDrainsWhileManyShardsWait(t *testing.T) {
 	for _, waiting := range []uint64{4, 6, 8} {
 		sound := int(100 * perTrip * (12 - waiting) / 12)
 		sent := backlogBesideWaitingShards(t, waiting, perTrip, waiting)
-		if sent < sound/2 {
+		if sent < sound*9/10 {
 			t.Errorf("beside %d waiting shards, %d of the others' %d old reports were sent", waiting, sent, sound)
 		}
 	}

@@ -79,6 +79,7 @@ func (s *Station) nextBatch(b *batch, now time.Time) {
 	for p := s.refused.next(); p != nil && !p.retryAt.After(now); p = s.refused.next() {
 		s.requeue(p, now)
 	}
+	s.askIfIdle(l, now)
 	for _, q := range []*queue{&s.fresh, &s.withheld, &s.late} {
 		for q.head != nil && s.queueFor(q.head, now) != q {
 			s.requeue(q.head, now)
@@ -93,8 +94,8 @@ func (s *Station) nextBatch(b *batch, now time.Time) {
 		b.fill(&s.fresh, &l.live, min(live, maxBatch), s.fresh.lastLot(live), liveSpread, now)
 	case live > 0:
 		b.fill(&s.late, &l.live, min(live, maxBatch), anyLot, liveSpread, now)
-	case s.backlogRoom(l, now) > 0 && !now.Before(s.backlogThrottle.hold):
-		b.fill(&s.backlog, &l.backlog, min(s.backlogRoom(l, now), l.answers.batch(now), l.headroom.batch()), anyLot, backlogSpread, now)
+	case s.backlogRoom(l) > 0 && !now.Before(s.backlogThrottle.hold):
+		b.fill(&s.backlog, &l.backlog, min(s.backlogRoom(l), l.answers.batch(now), l.headroom.batch()), anyLot, backlogSpread, now)
 	}
 	if len(b.ids) > 0 {
 		b.trailer.Position, b.trailer.Spool, b.trailer.HeardMore = nil, nil, 0
@@ -107,6 +108,7 @@ func (s *Station) nextBatch(b *batch, now time.Time) {
 		if l.spool != s.spool {
 			l.spool, b.trailer.Spool = s.spool, s.spool
 		}
+		b.trailer.TakesInvitations, l.invites = !l.invites, true
 		b.trailer.LateAnswers, s.lateAnswers = s.lateAnswers, nil
 		b.wire = b.wire.with(&b.trailer)
 		if idle {
@@ -127,7 +129,7 @@ func (s *Station) nextBatch(b *batch, now time.Time) {
 	if s.liveRoom(l) > 0 {
 		due(s.liveThrottle.hold)
 	}
-	if s.backlogRoom(l, now) > 0 {
+	if s.backlogRoom(l) > 0 {
 		due(s.backlogThrottle.hold)
 	}
 	if p := s.refused.next(); p != nil {
@@ -149,10 +151,9 @@ func (s *Station) liveRoom(l *link) int {
 	return s.liveThrottle.room(min(s.liveWaiting(), max(s.fresh.size, lateWindow-l.live.size)), l.live.size)
 }
 
-// backlogRoom does not wait for the late reports that only liveRoom holds back, since a shard that is waiting makes more of them without end.
-// Nor does it wait for a live window that such shards keep full.
-func (s *Station) backlogRoom(l *link, now time.Time) int {
-	if s.closed.lots > 0 || s.liveThrottle.room(s.liveWaiting(), l.live.size) < s.liveWaiting() && !now.Before(s.liveThrottle.cloggedUntil) {
+// backlogRoom does not wait for the late reports that only liveRoom holds back, since a shard that is full makes more of them without end.
+func (s *Station) backlogRoom(l *link) int {
+	if s.closed.lots > 0 || s.liveThrottle.room(s.liveWaiting(), l.live.size) < s.liveWaiting() {
 		return 0 // live reports wait for their lots or their window, and go first
 	}
 	return min(s.backlogThrottle.room(s.backlog.size, l.backlog.size), min(l.answers.window(), l.headroom.window())-l.backlog.size)

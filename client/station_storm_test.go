@@ -10,6 +10,27 @@ import (
 	"fernmoor.example/reweave/api"
 )
 
+// inviter is a node's part in invitations, for some shards. A report's id chooses its shard.
+type inviter []uint32
+
+func (held inviter) refuse(r *api.Refusal, id uint64) *api.Refusal {
+	if r.Ids = []uint64{id}; r.Reason != api.RefusalReason_REFUSAL_REASON_OVERLOADED {
+		r.Shard = new(uint32(id % uint64(len(held))))
+		held[*r.Shard]++
+	}
+	return r
+}
+
+// invite asks for a few reports of each shard that has room.
+func (held inviter) invite(hasRoom func(shard uint64) bool) (invitations []*api.Invitation) {
+	for shard, reports := range held {
+		if reports = min(reports, 8); reports > 0 && hasRoom(uint64(shard)) {
+			held[shard], invitations = held[shard]-reports, append(invitations, &api.Invitation{Shard: uint32(shard), Reports: reports})
+		}
+	}
+	return invitations
+}
+
 // scripted drives a station by hand on a fake clock: 50 reports a second, and a
 // round trip of 20 ms. It returns how often reports were sent, and when the
 // last was acknowledged.
@@ -18,6 +39,7 @@ func scripted(t *testing.T, offerFor time.Duration, refuse func(since time.Durat
 		s := newStation(nil, StationOptions{})
 		s.link = &link{watching: true}
 		var b batch
+		node := make(inviter, 48)
 		for start := time.Now(); drained < offerFor || s.Pending() > 0; drained = time.Since(start) {
 			if drained < offerFor {
 				check(t, s.Offer(&api.Report{Id: uint64(offered), Frame: []byte{1}}, time.Time{}))
@@ -33,10 +55,10 @@ func scripted(t *testing.T, offerFor time.Duration, refuse func(since time.Durat
 				if r := refuse(drained, id); r == nil {
 					receipt.Acked = append(receipt.Acked, id)
 				} else {
-					r.Ids = []uint64{id}
-					receipt.Refused = append(receipt.Refused, r)
+					receipt.Refused = append(receipt.Refused, node.refuse(r, id))
 				}
 			}
+			receipt.Invitations = node.invite(func(shard uint64) bool { return refuse(drained, shard) == nil })
 			sent += len(ids)
 			s.settle(s.link, &receipt)
 		}
@@ -57,7 +79,7 @@ func TestAnOutageCausesNoRetryStormAndEndsPromptly(t *testing.T) {
 			}
 			return &api.Refusal{Reason: refusal.Reason, RetryAfterMs: refusal.RetryAfterMs}
 		})
-		if sent > 35*offered || drained > outage+2*time.Second {
+		if sent > offered*21/10 || drained > outage+2*time.Second {
 			t.Errorf("%v: too many resends, or too slow a return", refusal.Reason)
 		}
 	}
@@ -91,9 +113,31 @@ func TestOneDeadShardAmongPassingTroublesCausesNoRetryStorm(t *testing.T) {
 		}
 		return nil
 	})
-	if sent > 4*offered {
+	if sent > offered*12/10 {
 		t.Error("too many resends")
 	}
+}
+
+func TestAnIdleStationAsksUninvitedAndOffersAllAgainOnANewLink(t *testing.T) {
+	onScene(t, func(s *scene) {
+		s.acknowledge(1, 2)
+		for id := range uint64(3) {
+			check(s.t, s.Offer(&api.Report{Id: 2 + id, Frame: []byte{1}}, time.Time{}))
+		}
+		s.at(20)
+		s.first.receipts <- &api.Receipt{Refused: []*api.Refusal{
+			{Ids: []uint64{2, 3, 4}, Reason: api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE, RetryAfterMs: 1500, Shard: new(uint32(0))},
+		}}
+		if early, asked := s.acknowledge(21, 1510), s.acknowledge(1510, 2000); len(early) > 0 || !slices.Equal(asked, []uint64{2}) {
+			s.t.Errorf("it sent %v while the shard was full, and then %v", early, asked)
+		}
+		s.first.receipts <- &api.Receipt{Move: true}
+		s.at(2010)
+		second := s.join("second")
+		if s.at(2011); s.inFlight(second) != 2 {
+			s.t.Error("its reports wait for the first node's invitation")
+		}
+	})
 }
 
 func TestAnOverloadedNodeIsKeptBusyAndNotSwamped(t *testing.T) {

@@ -37,7 +37,7 @@ func (busyError) Error() string { return "the node has no room for more stations
 
 // nextReceipt overwrites r, and turns a node's last word into an error.
 func nextReceipt(w wire, r *api.Receipt) error {
-	r.Turn = nil
+	r.Turn, r.Invitations = nil, nil
 	r.Forwarding = api.Forwarding_FORWARDING_NONE
 	r.Acked, r.Refused, r.Move, r.Error, r.Servers, r.Barred = r.Acked[:0], r.Refused[:0], false, "", nil, nil
 	r.ReadingBytes, r.Peers, r.ClosedLots = nil, nil, 0

@@ -26,7 +26,7 @@ func (l Level) String() string { return [...]string{"calm", "batch", "defer", "r
 type Signals struct {
 	Now time.Duration
 	// InFlight counts the reports that are admitted and not answered, and Waiting those of them that
-	// an earlier pulse sent. Both are as if every shard were like the median one, so a few stuck shards do not count.
+	// an earlier pulse sent. A slow shard adds no more than its Credit.
 	InFlight, Waiting int
 	// Acked is all that was ever acknowledged, and Heard all that its stations have heard, but for a few greedy ones.
 	Acked, Heard uint64
@@ -51,6 +51,8 @@ type Decision struct {
 	Level Level
 	// Limit is the reports in flight at which live ones begin to be refused, and BacklogLimit that at which backlog is.
 	Limit, BacklogLimit int
+	// Allowed is how long reports may wait for their shards.
+	Allowed time.Duration
 	// Load is 1 when the node has no room for more backlog.
 	Load float64
 	// ShortOfCPU is true from Defer on, and before that if the cores are full. Putting off the packing of feeds can then spare reports a queue.
@@ -179,7 +181,7 @@ func (c Controller) Next(s Signals) (Controller, Decision) {
 	}
 
 	d := Decision{Level: min(Level(c.pressure), Refuse), Limit: int(min(limit, highestLimit)), BacklogLimit: int(min(usual, highestLimit) / 2)}
-	d.ShortOfCPU, d.Load = d.Level >= Defer || c.full, c.load(s, queued)
+	d.Allowed, d.ShortOfCPU, d.Load = allowed, d.Level >= Defer || c.full, c.load(s, queued)
 	if s.LotsClosed || refusing && c.spent > burstFor*3/4 { // a passing peak closes no lot
 		d.CloseLots = c.lotsToClose(usual)
 	}

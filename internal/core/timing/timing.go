@@ -38,8 +38,6 @@ const (
 	ShardTick = 100 * time.Millisecond
 	// CommitWait is the age of its oldest uncommitted entry at which it refuses reports.
 	CommitWait = time.Second
-	// TurnWait is how long reports may wait at its node for their turn. It leaves them a part of Store to commit in.
-	TurnWait = Store * 3 / 4
 )
 
 // A group's replicas, which count these in ticks.

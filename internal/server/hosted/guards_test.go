@@ -3,6 +3,7 @@ package hosted
 import (
 	"io"
 	"testing"
+	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
@@ -39,6 +40,27 @@ func TestALeaderWhoseCommitsAreLateRefusesReports(t *testing.T) {
 	l.requireOutcome(first, stored)
 	l.requireOutcome(second, api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE)
 	l.requireOutcome(l.offer(), stored)
+}
+
+func TestALeaderStoresNothingForASenderThatWillHaveGivenUp(t *testing.T) {
+	l := newLone(t)
+	for _, c := range []struct {
+		onTheWay, commitTook time.Duration
+		want                 api.RefusalReason
+	}{
+		{timing.Store, 0, api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE},
+		{timing.Store * 3 / 4, timing.Store / 4, api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE},
+		{0, time.Minute, stored}, // or it would never learn that commits are quick again
+	} {
+		var outcome chan intake.Outcome
+		l.inTurn(func() {
+			outcome = l.offer()
+			l.shard.inbox[0].DatedAt -= c.onTheWay
+			l.shard.term.commitTook = c.commitTook
+			l.shard.turn()
+		})
+		l.requireOutcome(outcome, c.want)
+	}
 }
 
 func TestALeaderWithManyUnproposedEntriesDeclines(t *testing.T) {

@@ -54,7 +54,7 @@ func (k keeping) hear(addr, fcnt uint32) []byte {
 	k.check(err)
 	outcome := make(chan intake.Outcome, 1)
 	report := record.AppendReport(nil, &api.Report{Id: rand.Uint64(), Frame: air, DataRate: 9}, 1, k.clock.Now().Milliseconds())
-	k.env.Router.Store(0, report, func(o intake.Outcome) { outcome <- o })
+	k.env.Router.Store(0, record.Dating{At: k.env.Process.Now()}.Append(report), func(o intake.Outcome) { outcome <- o })
 	k.requireOutcome(outcome, api.RefusalReason_REFUSAL_REASON_UNSPECIFIED)
 	return air
 }

@@ -114,7 +114,7 @@ func (l *lone) run(command *control.Command) (result *control.Result) {
 func (l *lone) offer() chan intake.Outcome {
 	outcome := make(chan intake.Outcome, 1)
 	report := &api.Report{Id: rand.Uint64(), Frame: make([]byte, 55), DataRate: 9}
-	l.env.Router.Store(0, record.AppendReport(nil, report, 1, 0), func(o intake.Outcome) { outcome <- o })
+	l.env.Router.Store(0, record.Dating{At: l.env.Process.Now()}.Append(record.AppendReport(nil, report, 1, 0)), func(o intake.Outcome) { outcome <- o })
 	return outcome
 }
 

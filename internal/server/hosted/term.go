@@ -51,6 +51,7 @@ type term struct {
 	lastID     leader.RequestID
 	unsent     [][]byte        // entries that the group has yet to take
 	sentAt     []time.Duration // of each entry that is not applied
+	commitTook time.Duration   // the last one that is
 	diskFull   bool
 	delivering bool // the open entry may bring readings
 	splitting  bool // a split is among the commands that are not applied
@@ -66,7 +67,7 @@ func (t *term) begin() {
 }
 
 func (t *term) applied(events *leader.Events) {
-	t.sentAt = t.sentAt[1:]
+	t.commitTook, t.sentAt = t.commitWait(t.env.Process.Now()), t.sentAt[1:]
 	t.leader.Applied(events)
 	t.carryOut(t.leader.Output())
 }
@@ -89,12 +90,17 @@ func (t *term) commitWait(now time.Duration) time.Duration {
 	return now - t.sentAt[0]
 }
 
+// inTime reports whether some reports would be stored, and their sender told, before it gives up. Otherwise they
+// would be stored again, and the repeats would keep the leader behind for good. The entry and the answer each get
+// the time that a commit now takes. A report that is taken while commits are late might also be resolved too late.
+func (t *term) inTime(r routing.Request, now time.Duration) bool {
+	wait := t.commitWait(now)
+	return wait <= timing.CommitWait && r.TimeLeft(now) > min(2*max(wait, t.commitTook), timing.CommitWait)
+}
+
 func (t *term) serve(r routing.Request) {
 	t.followLevel()
 	now := t.env.Process.Now()
-	// A report that is taken while commits are late might be resolved too late. One that has waited long for its turn
-	// would be stored after its sender had given up, and its repeats would then keep the leader behind for good.
-	behind := t.commitWait(now) > timing.CommitWait || now-r.CameAt > timing.TurnWait
 	switch {
 	case r.Kind != routing.Execute && (t.sealed() || t.env.Router.Map().Sealed(t.number)):
 		r.Decline() // its sender then takes it to the children
@@ -102,7 +108,7 @@ func (t *term) serve(r routing.Request) {
 		r.Decline() // it was admitted before the loss, or rebuilt from another shard's copies
 	case r.Kind == routing.Store && t.diskFull:
 		r.Reply(routing.EncodeOutcome(intake.Outcome{All: api.RefusalReason_REFUSAL_REASON_DISK_FULL}))
-	case r.Kind == routing.Store && behind:
+	case r.Kind == routing.Store && !t.inTime(r, now):
 		r.Reply(routing.EncodeOutcome(intake.Outcome{All: api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE}))
 	case len(t.unsent)+t.leader.Full() > maxUnsent:
 		r.Decline()

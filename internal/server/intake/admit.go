@@ -9,6 +9,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/admit"
+	"fernmoor.example/reweave/internal/core/fitness"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/topology"
@@ -42,6 +43,9 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 	now, cameAt := in.now(), in.cfg.Process.Wall().UnixMilli()
 	heardAt := in.date(batch, in.cfg.TimeOfDay().UnixMilli(), now)
 	s.setStandby(batch.Standby && len(batch.Reports) == 0)
+	if batch.TakesInvitations {
+		s.takesInvitations.Store(true)
+	}
 	backlog := batch.WaitedMs > api.BacklogAfterMs
 	ahead := s.expect(now, len(batch.Reports), time.Duration(batch.WaitedMs)*time.Millisecond)
 	busy := in.pressure(ahead, backlog)
@@ -105,10 +109,10 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 			cost := st.recent.cost(r.Frame, now, rate)
 			reason = api.RefusalReason_REFUSAL_REASON_STATION_LIMIT
 			if allowance.Has(cost) {
-				reason = in.queue(shards, s, ahead, kind, r, &heardAt)
-			}
-			if reason == taken {
-				ahead++
+				if reason = taken; !in.queue(now, shards, s, kind, r, &heardAt) {
+					st.refused++
+					continue
+				}
 				allowance.Spend(cost)
 			}
 		}
@@ -127,18 +131,20 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 	}
 }
 
-// queue takes a report from a stream that has `ahead` in flight.
-func (in *Intake) queue(shards *shardmap.Map, s *stream, ahead int, kind record.Kind, r *api.Report, heardAt *heardTime) api.RefusalReason {
+// queue takes a report, or refuses it for its shard's sake.
+func (in *Intake) queue(now time.Duration, shards *shardmap.Map, s *stream, kind record.Kind, r *api.Report, heardAt *heardTime) (queued bool) {
 	key := kind.Key(r)
-	box := &in.outboxes[shards.OfKey(key)]
+	number := shards.OfKey(key)
+	box := &in.outboxes[number]
 	box.mu.Lock()
 	defer box.mu.Unlock()
-	if box.shut {
-		return api.RefusalReason_REFUSAL_REASON_RECOVERING
-	}
-	// All of the stream's reports count, since which of them are this shard's is not known.
-	if room := (admit.Quota[int]{Limit: in.shardLimit(shards), Used: box.inFlight}); !room.Allows(ahead) {
-		return api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE
+	switch {
+	case box.shut:
+		box.refuse(now, number, sender{s, r.Id, key}, api.RefusalReason_REFUSAL_REASON_RECOVERING)
+		return false
+	case in.Door() == fitness.Shut, !box.credit.Take(s, box.inFlight):
+		box.refuse(now, number, sender{s, r.Id, key}, api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE)
+		return false
 	}
 	box.add(sender{s, r.Id, key}, heardAt.zeroMs)
 	start := len(box.reports)
@@ -149,7 +155,7 @@ func (in *Intake) queue(shards *shardmap.Map, s *stream, ahead int, kind record.
 	if kind.Damaged && heardAt.late() {
 		record.Report(box.reports[start:]).MarkLate()
 	}
-	return taken
+	return true
 }
 
 // Stations returns the counts of every station that has connected.

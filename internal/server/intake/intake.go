@@ -76,54 +76,24 @@ type Intake struct {
 	pausesThen int
 	rouse      atomic.Pointer[func()]
 
-	gauge           admit.Gauge
-	replay          admit.Replay // GiveTurns' own
-	turnsAsked      atomic.Bool
-	depths, waiting []int        // of the live shards; scratch for Gather
-	roundTrip       atomic.Int64 // a time.Duration
-	acked, refused  atomic.Uint64
-	crcsDropped     atomic.Uint64
-	door            atomic.Uint32 // a fitness.Door
-	closedLots      atomic.Uint32
-	lengths         atomic.Pointer[lengths]
-	active          atomic.Int32 // streams
-	lost            []uint32     // SetLost's own
-	barred          atomic.Pointer[[]*api.Revocation]
-	recall          atomic.Pointer[recall]
+	gauge          admit.Gauge
+	replay         admit.Replay // GiveTurns' own
+	turnsAsked     atomic.Bool
+	awaited        []int        // the shards that stations wait for; scratch for Gather
+	roundTrip      atomic.Int64 // a time.Duration
+	acked, refused atomic.Uint64
+	crcsDropped    atomic.Uint64
+	door           atomic.Uint32 // a fitness.Door
+	closedLots     atomic.Uint32
+	lengths        atomic.Pointer[lengths]
+	active         atomic.Int32 // streams
+	lost           []uint32     // SetLost's own
+	barred         atomic.Pointer[[]*api.Revocation]
+	recall         atomic.Pointer[recall]
 
 	mu       sync.Mutex
 	stations map[uint64]*station
 	streams  atomic.Pointer[[]*stream] // never changed in place
-}
-
-// outbox gathers one shard's reports until the next pulse.
-type outbox struct {
-	mu       sync.Mutex
-	reports  []byte
-	senders  []sender
-	inFlight int // admitted, and not yet answered by the shard
-	shut     bool
-	// lastBytes and lastCount are of the last pulse that had reports.
-	lastBytes, lastCount int
-	// zeroMs is the time of day at which the monotonic clock began. If that has been set, it is the earliest that dated any of the reports.
-	zeroMs int64
-}
-
-// add counts a report that is about to be appended. The caller holds mu.
-func (box *outbox) add(from sender, zeroMs int64) {
-	if box.senders == nil { // only now, since memory that was cleared a pulse ago has left the cache
-		box.reports, box.senders, box.zeroMs = make([]byte, 0, box.lastBytes*5/4), make([]sender, 0, box.lastCount*5/4), zeroMs
-	}
-	box.zeroMs = min(box.zeroMs, zeroMs)
-	box.inFlight++
-	box.senders = append(box.senders, from)
-}
-
-// sender is whom to tell about one report.
-type sender struct {
-	stream *stream
-	id     uint64
-	key    uint64 // by which it is sorted
 }
 
 // New returns an intake whose door is Shut.
@@ -201,14 +171,19 @@ func (in *Intake) Gather() (count int) {
 		}
 	}
 	defer settle()
-	shards := in.cfg.Shards()
-	in.depths, in.waiting = in.depths[:0], in.waiting[:0]
+	shards, decision, inFlight := in.cfg.Shards(), in.Decision(), 0
+	in.awaited = in.awaited[:0]
 	for _, number := range shards.All() {
 		box := &in.outboxes[number]
 		box.mu.Lock()
 		reports, senders, zeroMs := box.reports, box.senders, box.zeroMs
-		if !shards.Sealed(number) {
-			in.depths, in.waiting = append(in.depths, box.inFlight), append(in.waiting, box.inFlight-len(senders))
+		inFlight += box.inFlight
+		box.credit.Pulse(now, box.wait(now), &decision, len(shards.Live()))
+		if box.waiting.reports > 0 {
+			in.awaited = append(in.awaited, number)
+		}
+		for range slices.Chunk(senders, maxStored) {
+			box.sentAt = append(box.sentAt, now)
 		}
 		if len(senders) > 0 {
 			box.reports, box.senders, box.lastBytes, box.lastCount = nil, nil, len(reports), len(senders)
@@ -227,19 +202,23 @@ func (in *Intake) Gather() (count int) {
 			}
 			store(number, record.Dating{UnixMs: zeroMs + now.Milliseconds(), At: now}.Append(sent), func(o Outcome) {
 				box.mu.Lock()
-				box.inFlight -= len(some)
+				box.answered(now, len(some), o)
+				for i := 0; o.All != taken && i < len(some); i++ {
+					box.refuse(in.now(), number, some[i], o.All)
+				}
 				box.mu.Unlock()
 				if o.Moved {
 					in.sortAgain(sent, some, zeroMs)
-				} else {
-					in.answer(some, o, since, now)
+				} else if o.All == taken {
+					in.answer(some, o.Some, since, now)
 				}
 				settle()
 			})
 			reports = reports[size:]
 		}
 	}
-	in.control(now)
+	in.control(now, inFlight, inFlight-count)
+	in.inviteBack(now, in.awaited, inFlight, &decision)
 	return count
 }
 
@@ -297,21 +276,21 @@ func (in *Intake) Answer() {
 }
 
 // answer is for reports that came in one pulse, from since until they were sent.
-func (in *Intake) answer(senders []sender, o Outcome, since, sent time.Duration) {
+func (in *Intake) answer(senders []sender, refused []leader.Refused, since, sent time.Duration) {
 	now, acked := in.now(), uint64(0)
-	slices.SortFunc(o.Some, func(a, b leader.Refused) int { return a.Index - b.Index })
+	slices.SortFunc(refused, func(a, b leader.Refused) int { return a.Index - b.Index })
 	for i := 0; i < len(senders); {
-		from, reason, end := senders[i], o.All, len(senders)
-		if len(o.Some) > 0 && o.Some[0].Index == i {
-			reason, o.Some = o.Some[0].Reason, o.Some[1:]
+		from, reason, end := senders[i], taken, len(senders)
+		if len(refused) > 0 && refused[0].Index == i {
+			reason, refused = refused[0].Reason, refused[1:]
 		}
 		if reason != taken {
 			from.stream.turnAway(now, from.id, reason)
 			i++
 			continue
 		}
-		if len(o.Some) > 0 {
-			end = min(end, o.Some[0].Index)
+		if len(refused) > 0 {
+			end = min(end, refused[0].Index)
 		}
 		run := i + 1 // a station's reports lie together
 		for run < end && senders[run].stream == from.stream {

@@ -17,7 +17,6 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/fitness"
-	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shardmap"
 )
@@ -99,25 +98,6 @@ func TestAnsweredWaitsForTheLastShardOfAPulse(t *testing.T) {
 	}
 	if len(r.Answered()) == 0 {
 		t.Fatal("not signalled after the last answer")
-	}
-}
-
-func TestAStuckShardHoldsUpNoOther(t *testing.T) {
-	r := newRig(t, 1e9)
-	r.stuck = func(shard int) bool { return shard == 0 }
-	s := r.connect(1)
-	for range 1000 {
-		batch := r.batch(500, 0)
-		healthy := 0
-		for _, report := range batch.Reports {
-			healthy += min(1, codec.Spread(record.KindOf(r.cfg.Format, nil, report).Key(report), testShards))
-		}
-		if answers := r.offer(s, batch); answers[taken] != healthy {
-			t.Fatalf("%v, and %d were for healthy shards", answers, healthy)
-		}
-	}
-	if load := r.outboxes[0].inFlight; load > 4*262_144/testShards { // of the highest limit
-		t.Fatalf("the stuck shard holds %d reports", load)
 	}
 }
 

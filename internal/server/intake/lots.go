@@ -33,7 +33,7 @@ func (s *stream) refuseForLot(now time.Duration, r *api.Report) bool {
 	defer s.mu.Unlock()
 	// The lot may open before the receipt goes, and the station must not take the refusal for one of all its reports.
 	s.receipt.ClosedLots = max(s.receipt.ClosedLots, closed)
-	s.refuse(r.Id, api.RefusalReason_REFUSAL_REASON_OVERLOADED, "")
+	s.refuse(r.Id, api.RefusalReason_REFUSAL_REASON_OVERLOADED, "", noShard, 0)
 	s.answered(now, now, 1, false)
 	return true
 }

@@ -55,6 +55,8 @@ type stream struct {
 	toldLost  bool // SetLost's own
 	// forwarderSilent is as this stream has last told, so it ends with the agent that said it.
 	forwarderSilent atomic.Bool
+	// takesInvitations is cleared when it ends.
+	takesInvitations atomic.Bool
 
 	mu      sync.Mutex
 	receipt api.Receipt // the next one
@@ -117,6 +119,14 @@ func (in *Intake) join(eui uint64, s *stream) {
 
 func (in *Intake) leave(s *stream) {
 	s.end(nil)
+	if s.takesInvitations.Swap(false) {
+		for _, number := range in.cfg.Shards().All() {
+			box := &in.outboxes[number]
+			box.mu.Lock()
+			box.waiting.remove(s)
+			box.mu.Unlock()
+		}
+	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	is := func(other *stream) bool { return other == s }
@@ -154,6 +164,7 @@ func (s *stream) flush(now time.Duration, out *api.Receipt, send func(*api.Recei
 	r.Acked, r.Refused, r.Move, r.Servers = r.Acked[:0], nil, false, nil
 	out.Barred, r.Barred = r.Barred, nil
 	out.ReadingBytes, r.ReadingBytes = r.ReadingBytes, nil
+	out.Invitations, r.Invitations = r.Invitations, nil
 	out.Peers, r.Peers = r.Peers, nil
 	out.Turn, out.ClockS = s.turns.next(now), 0
 	if len(out.Acked) > 0 {
@@ -172,7 +183,7 @@ func (s *stream) flush(now time.Duration, out *api.Receipt, send func(*api.Recei
 		s.due.Store(int64(now + timing.KeepAlive))
 	}
 	s.mu.Unlock()
-	if answers > 0 || news || waiting || out.Move || len(out.Barred) > 0 || len(out.ReadingBytes) > 0 || out.Peers != nil || out.Turn != nil {
+	if answers > 0 || news || waiting || out.Move || len(out.Barred) > 0 || len(out.ReadingBytes) > 0 || out.Peers != nil || len(out.Invitations) > 0 || out.Turn != nil {
 		if next := s.intake.cfg.NextPulse; next != nil {
 			in, period := next()
 			out.NextPulseUs, out.PulseUs = uint32(in.Microseconds()), uint32(period.Microseconds())
@@ -230,9 +241,17 @@ func (s *stream) acknowledge(now, cameAt time.Duration, reports []sender) {
 
 // turnAway refuses a report for now.
 func (s *stream) turnAway(now time.Duration, id uint64, reason api.RefusalReason) {
+	s.turnAwayFrom(now, id, reason, noShard, 0)
+}
+
+// noShard is for a refusal that is of the report, its station or the node.
+const noShard = -1
+
+// turnAwayFrom is turnAway for the sake of a shard that will be full for some time.
+func (s *stream) turnAwayFrom(now time.Duration, id uint64, reason api.RefusalReason, shard int, fullFor time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.refuse(id, reason, details[reason])
+	s.refuse(id, reason, details[reason], shard, fullFor)
 	s.promptUntil = now + promptFor
 	s.answered(now, now, 1, false)
 }
@@ -240,23 +259,27 @@ func (s *stream) turnAway(now time.Duration, id uint64, reason api.RefusalReason
 func (s *stream) malformed(now time.Duration, id uint64, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.refuse(id, api.RefusalReason_REFUSAL_REASON_MALFORMED, err.Error())
+	s.refuse(id, api.RefusalReason_REFUSAL_REASON_MALFORMED, err.Error(), noShard, 0)
 	s.promptUntil = now + promptFor
 	s.answered(now, now, 1, false)
 }
 
-func (s *stream) refuse(id uint64, reason api.RefusalReason, detail string) {
+func (s *stream) refuse(id uint64, reason api.RefusalReason, detail string, shard int, fullFor time.Duration) {
 	s.intake.refused.Add(1)
 	s.intake.cfg.Refused(reason, 1)
 	for _, r := range s.receipt.Refused {
-		if r.Reason == reason && r.Detail == detail {
+		if r.Reason == reason && r.Detail == detail && (r.Shard == nil && shard == noShard || r.Shard != nil && int(*r.Shard) == shard) {
 			r.Ids = append(r.Ids, id)
 			return
 		}
 	}
 	// Spread the retries, so that stations refused together do not return together.
-	wait := float64(retryAfter[reason].Milliseconds()) * (0.5 + rand.New(s.intake.cfg.Process).Float64())
-	s.receipt.Refused = append(s.receipt.Refused, &api.Refusal{Ids: []uint64{id}, Reason: reason, RetryAfterMs: uint32(wait), Detail: detail})
+	wait := float64(max(retryAfter[reason], fullFor).Milliseconds()) * (0.5 + rand.New(s.intake.cfg.Process).Float64())
+	r := &api.Refusal{Ids: []uint64{id}, Reason: reason, RetryAfterMs: uint32(wait), Detail: detail}
+	if shard != noShard {
+		r.Shard = new(uint32(shard))
+	}
+	s.receipt.Refused = append(s.receipt.Refused, r)
 }
 
 func (s *stream) answered(now, cameAt time.Duration, reports int, acked bool) {

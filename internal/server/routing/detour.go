@@ -81,8 +81,9 @@ func (r *Router) passOn(q Request, group int) {
 		q.Decline()
 		return
 	}
+	timeout := timing.Store
 	if reports, dating, found := record.CutDating(q.Body); found && q.Kind == Store {
-		q.Body = record.Dating{UnixMs: dating.UnixMs, At: q.DatedAt}.Append(reports)
+		q.Body, timeout = record.Dating{UnixMs: dating.UnixMs, At: q.DatedAt}.Append(reports), q.TimeLeft(q.CameAt)
 	}
 	r.post(group, call{kind: q.Kind, body: q.Body, moved: q.Decline, done: func(reply []byte, ok bool) {
 		if ok {
@@ -90,5 +91,5 @@ func (r *Router) passOn(q Request, group int) {
 		} else {
 			q.Decline()
 		}
-	}}, route.Policy{Direct: true, Sorted: true}, timing.Store)
+	}}, route.Policy{Direct: true, Sorted: true}, timeout)
 }

@@ -236,6 +236,10 @@ type Request struct {
 	turn   uint64 // of the leaders, in which a peer's Store is due to be served
 }
 
+// TimeLeft returns how long the leader has to answer a Store, before its sender gives up. The request carries
+// that in its dating, from which the sender waits for timing.Store, so its time on links and in sockets counts too.
+func (q Request) TimeLeft(now time.Duration) time.Duration { return q.DatedAt + timing.Store - now }
+
 // Reply ends a request that has been served.
 func (q Request) Reply(body []byte) { q.answer(1, body) }
 
