@@ -3,6 +3,7 @@ package counters
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
@@ -35,6 +36,11 @@ func (s *Sets) checkSet(r table.Row) error {
 		return fmt.Errorf("it has %d gaps", len(gaps))
 	case k.to > w.bottom() || !k.taken.valid(k.to):
 		return fmt.Errorf("%+v is open to kept frames, and the window begins at %d", k, w.bottom())
+	}
+	if plain := newGaps(); s.gaps.ordered[r] != nil {
+		if plain.Table = s.gaps.Table; !slices.Equal(s.gaps.ordered[r], plain.rowsInOrder(r)) {
+			return errors.New("its list of gaps differs from the table")
+		}
 	}
 	for i, g := range gaps {
 		if g.first()%pageCounters != 0 || g.end()-g.first() < pageCounters || g.size() == 0 || i > 0 && gaps[i-1].end() > g.first() {

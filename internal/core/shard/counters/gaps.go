@@ -79,12 +79,22 @@ func (l Limits) pacedGaps() int { return 4 * l.GapsOfOneSession }
 type gaps struct {
 	*table.Table
 	hand table.Row // where trimGaps looks next
+	// ordered has the rows of the sessions that have manyGaps, lowest first.
+	ordered map[table.Row][]table.Row
 }
 
-func newGaps() gaps { return gaps{Table: table.New(gapBytes, table.First4Bytes)} }
+func newGaps() gaps {
+	return gaps{Table: table.New(gapBytes, table.First4Bytes), ordered: map[table.Row][]table.Row{}}
+}
 
 // below returns the gap of a session that starts last, at or before a counter.
 func (gs *gaps) below(of table.Row, fcnt uint32) (at table.Row, g gap) {
+	if rows := gs.ordered[of]; rows != nil {
+		if i := gs.startingBy(rows, fcnt); i > 0 {
+			return rows[i-1], gs.At(rows[i-1])
+		}
+		return 0, nil
+	}
 	for r := range gs.Find(uint64(of)) {
 		if one := gap(gs.At(r)); one.first() <= fcnt && (g == nil || one.first() > g.first()) {
 			at, g = r, one
@@ -100,10 +110,9 @@ func (gs *gaps) isOpen(of table.Row, fcnt uint32) bool {
 
 // inOrder returns a session's gaps, lowest first.
 func (gs *gaps) inOrder(of table.Row) (all []gap) {
-	for r := range gs.Find(uint64(of)) {
+	for _, r := range gs.rowsInOrder(of) {
 		all = append(all, gs.At(r))
 	}
-	slices.SortFunc(all, func(a, b gap) int { return cmp.Compare(a.first(), b.first()) })
 	return all
 }
 
@@ -124,6 +133,7 @@ func (gs *gaps) runs(of table.Row) (open runs) {
 
 // pageOf returns the gap whose page has a counter. It is new, or cut off a tail, if need be.
 func (gs *gaps) pageOf(of table.Row, fcnt uint32) table.Row {
+	gs.keepOrder(of)
 	first := fcnt - fcnt%pageCounters
 	at, before := gs.below(of, fcnt)
 	if before != nil && before.first() == first {
@@ -228,7 +238,8 @@ func (gs *gaps) leastWorth(among []table.Row) table.Row {
 
 // matching returns up to limit of a session's open counters that are low modulo wrap, newest first.
 func (gs *gaps) matching(of table.Row, low, wrap uint32, limit int) (open []uint32) {
-	for _, g := range slices.Backward(gs.inOrder(of)) {
+	for rows := gs.rowsInOrder(of); len(rows) > 0 && len(open) < limit; rows = rows[:len(rows)-1] {
+		g := gap(gs.At(rows[len(rows)-1]))
 		for fcnt := highestMatching(g.end(), low, wrap); fcnt >= int64(g.first()) && len(open) < limit; fcnt -= int64(wrap) {
 			if g.isOpen(uint32(fcnt)) {
 				open = append(open, uint32(fcnt))

@@ -17,5 +17,6 @@ func (s *Sets) Split(sessions table.Division, lower, upper *Sets) {
 	sessions.SplitSparse(s.holes.Sparse, lower.holes.Sparse, upper.holes.Sparse)
 	sessions.SplitOwned(s.gaps.Table, 0, lower.gaps.Table, upper.gaps.Table)
 	table.SplitMap(s.keptOnly, sessions, lower.keptOnly, upper.keptOnly)
+	clear(s.gaps.ordered)
 	s.keptOnly, s.digests.latest, s.gaps.hand = map[table.Row]keptOnly{}, nil, 0
 }
