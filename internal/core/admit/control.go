@@ -36,6 +36,8 @@ type Signals struct {
 	Refused bool
 	// RoundTrip is the time to the other nodes and back, when nothing is queued.
 	RoundTrip time.Duration
+	// CPUWait is how long the groups' work has lately waited for a core.
+	CPUWait time.Duration
 	// SearchWait is how long the next of the cheapest searches has waited.
 	SearchWait time.Duration
 	// Searched is all the time for which a usual worker of the search has ever wanted a core.
@@ -57,6 +59,8 @@ type Decision struct {
 	Load float64
 	// ShortOfCPU is true from Defer on, and before that if the cores are full. Putting off the packing of feeds can then spare reports a queue.
 	ShortOfCPU bool
+	// SpareShare is the part of the cores that work which can wait may have: see Spare.
+	SpareShare float64
 	// CloseLots is how many lots the node would have the cluster close.
 	CloseLots uint32
 	// SearchShare is the CPU, in cores, that the search gets even if reports want it.

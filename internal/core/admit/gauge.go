@@ -5,6 +5,8 @@ import "sync/atomic"
 // Gauge holds a node's latest decision, and admits reports by it.
 // One goroutine updates it, and any may ask. Update must be called before anything is asked.
 type Gauge struct {
+	Spare Spare
+
 	controller Controller
 	decision   atomic.Pointer[Decision]
 	load       atomic.Int64 // the last Signals.InFlight, and the reports admitted since
@@ -17,6 +19,7 @@ func (g *Gauge) Update(s Signals) {
 	var d Decision
 	s.Refused, s.Heard = g.refused.Swap(false), g.heard.Load()
 	g.controller, d = g.controller.Next(s)
+	d.SpareShare = g.Spare.update(s.Now, max(s.CPUWait, s.SearchWait*usualWait/searchStep), s.Cores)
 	g.decision.Store(&d)
 	g.load.Store(int64(s.InFlight))
 }

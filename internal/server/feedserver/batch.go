@@ -32,6 +32,11 @@ const (
 // were ready to run, every heartbeat and report would wait for a time slice of each.
 const farBehind = 1 << 15
 
+// isPaced reports whether a stream reads only in the node's spare time. One that is nearer to the end has little to make up.
+func (f *follower) isPaced() bool {
+	return f.server.cfg.Spare != nil && f.feed.End() > f.offset+farBehind
+}
+
 // batch is an api.ReadingBatch or api.VerdictBatch whose records are encoded
 // already. A message's fields may come in any order, so they go first.
 type batch struct {
@@ -139,6 +144,9 @@ func (f *follower) fill(b *batch, size int, limit uint64) error {
 	if f.feed.End() > f.offset+farBehind || !f.feed.InMemory(f.offset) {
 		loop.Await(f.server.cfg.Process, f.server.catchingUp)
 		defer f.server.catchingUp.Release()
+	}
+	if f.isPaced() {
+		defer func(began time.Duration) { f.ticket = f.server.cfg.Spare.Book(f.server.now() - began) }(f.server.now())
 	}
 	f.resume()
 	defer f.pause()

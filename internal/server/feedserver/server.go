@@ -14,6 +14,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -32,6 +33,8 @@ type Config struct {
 	Topology func() *api.Topology
 	// Cores is how many the node has.
 	Cores int
+	// Spare, if set, paces the streams that are far behind.
+	Spare *admit.Spare
 	// HangUp closes the connection that a call came on. By default it does nothing.
 	HangUp func(call context.Context)
 	// Replica returns this node's replica of a shard if it is fit to answer,

@@ -23,6 +23,9 @@ func (in *Intake) pressure(ahead int, backlog bool) api.RefusalReason {
 // Decision returns what the node's overload controller has last decided.
 func (in *Intake) Decision() admit.Decision { return in.gauge.Decision() }
 
+// Spare returns the node's budget for work that can wait.
+func (in *Intake) Spare() *admit.Spare { return &in.gauge.Spare }
+
 // Level returns the level of that decision.
 func (in *Intake) Level() admit.Level { return in.gauge.Decision().Level }
 

@@ -94,6 +94,7 @@ func (n *Node) Open() (err error) {
 	n.feeds = feedserver.New(feedserver.Config{
 		Process: n.Process, Node: n.ID, Shards: n.router.Shards, Topology: n.layout.Get, Cores: max(2, n.Cores), HangUp: n.HangUp, CheckShard: others.CheckShard,
 		ForwardingChanged: n.intake.TellForwarding,
+		Spare:             n.intake.Spare(),
 		TypesOf: func(ctx context.Context, origins []record.Origin) ([]string, error) {
 			return n.admin.TypesOf(ctx, origins)
 		},
@@ -211,6 +212,7 @@ func (n *Node) Pressed() bool {
 // addSignals tells the overload controller what the intake does not know.
 func (n *Node) addSignals(s *admit.Signals) {
 	s.SearchWait, s.Searched = n.searcher.Load()
+	s.CPUWait = n.watcher.Assessment().Wait.CPU
 	if s.CPU = s.Now * time.Duration(n.Cores); n.CPUTime != nil {
 		s.CPU, s.Cores = n.CPUTime(), n.Cores
 	}

@@ -1,0 +1,62 @@
+package feedserver
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/internal/core/admit"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/lab/simulation/virtual"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/store/feed"
+)
+
+type batchesWithin struct {
+	batchesSent
+	ctx context.Context
+}
+
+func (s *batchesWithin) Context() context.Context { return s.ctx }
+
+func TestAReaderThatIsFarBehindWaitsForSpareTimeAndKeepsItsBeat(t *testing.T) {
+	records := feed.New(t.TempDir(), feed.Options{})
+	defer records.Close()
+	for range 8 * farBehind {
+		records.Append(record.ErasedReading)
+	}
+	records.Publish()
+	world := virtual.NewWorld(1)
+	process := world.NewProcess()
+	var gauge admit.Gauge
+	s := New(Config{Process: process, Spare: &gauge.Spare, Shards: evenShards(1), Replica: func(uint32) (*Replica, error) {
+		return &Replica{Readings: records.Numbered(), InTouch: func() bool { return true }, Replaced: func() bool { return false }}, nil
+	}})
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	process.Go(func() { s.Run(ctx) })
+	inDebt := gauge.Spare.Book(time.Second)
+	read := func(offset uint64) (*follower, *batchesWithin) {
+		f, err := s.newFollower(0, false)
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.offset, f.ticket = offset, inDebt
+		sent := &batchesWithin{ctx: ctx}
+		process.Go(func() { _ = f.pump(ctx, noLimit, s.share(sent)) }) // it ends with ctx
+		return f, sent
+	}
+	far, beats := read(0)
+	near, _ := read(records.End() - farBehind)
+	world.Run(2*time.Second, func() bool { return false })
+	if far.offset > 0 || len(beats.ends) < int(2*time.Second/timing.FeedHeartbeat)-1 || near.offset < records.End() {
+		t.Errorf("with no spare time, one reader is at %d after %d batches, and the other at %d", far.offset, len(beats.ends), near.offset)
+	}
+	process.Go(func() {
+		loop.Every(ctx, process, timing.Watch, func() { gauge.Update(admit.Signals{Now: process.Now()}) })
+	})
+	if !world.Run(time.Minute, func() bool { return far.offset == records.End() }) {
+		t.Errorf("with spare time it has come to %d", far.offset)
+	}
+}
