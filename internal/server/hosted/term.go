@@ -92,10 +92,10 @@ func (t *term) commitWait(now time.Duration) time.Duration {
 
 // inTime reports whether some reports would be stored, and their sender told, before it gives up. Otherwise they
 // would be stored again, and the repeats would keep the leader behind for good. The entry and the answer each get
-// the time that a commit now takes. A report that is taken while commits are late might also be resolved too late.
+// the time that a commit now takes, and the sender may be late. A report that is taken while commits are late might also be resolved too late.
 func (t *term) inTime(r routing.Request, now time.Duration) bool {
 	wait := t.commitWait(now)
-	return wait <= timing.CommitWait && r.TimeLeft(now) > min(2*max(wait, t.commitTook), timing.CommitWait)
+	return wait <= timing.CommitWait && r.TimeLeft(now) > min(2*max(wait, t.commitTook)+timing.Late, timing.CommitWait)
 }
 
 func (t *term) serve(r routing.Request) {
