@@ -54,6 +54,16 @@ Three things that looked dead were not.
 
 The image of a shard that has had only forks differs: it has version 13, where 0.7 wrote 3. Release 0.7 reads both.
 
+## The upgrade, on real processes
+
+`TestUpgrade` took a loaded cluster from 0.7 to this tree, back, forward again, and made that final, on four cores of a busy machine. Each case ran once, and its audit was clean.
+
+| between the nodes' turns | reports | refused for overload | slowest verdict |
+|---|---|---|---|
+| Every node is paused | 1,415,657 | 0 | 5.8 s |
+| Nothing | 1,384,380 | 117 | 5.5 s |
+| Every disk is rebuilt | 1,304,482 | 217 | 5.6 s |
+
 ## What was not done
 
 Agents, forwarders and clients do not name their release, so a node cannot tell one of 0.6 from one of 0.7, and refuses neither. Only peers name theirs, in the handshake.
