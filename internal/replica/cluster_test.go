@@ -36,6 +36,7 @@ type recorder struct {
 	applied    func()       // if set, hears of each entry
 	snapshots  atomic.Int32 // that it has been sent
 	withholds  atomic.Bool
+	trickles   atomic.Bool // its snapshots never end
 }
 
 func (l *recorder) Withholds() bool { return l.withholds.Load() }
@@ -57,10 +58,16 @@ func (l *recorder) all() []uint64 {
 
 func (l *recorder) machine(*replica.Group) replica.Machine { return l }
 
-func (l *recorder) Lead()                  {}
-func (l *recorder) Follow()                {}
-func (l *recorder) Have() []byte           { return nil }
-func (l *recorder) Capture() replica.Image { return recorderImage(l.all()) }
+func (l *recorder) Lead()        {}
+func (l *recorder) Follow()      {}
+func (l *recorder) Have() []byte { return nil }
+
+func (l *recorder) Capture() replica.Image {
+	if l.trickles.Load() {
+		return tricklingImage{l.all(), l}
+	}
+	return recorderImage(l.all())
+}
 
 func (l *recorder) Load(r io.Reader) error {
 	if l.loadError != nil {

@@ -139,13 +139,32 @@ func (g *Group) sendSnapshot(ctx context.Context, to NodeID, offer consensus.Mes
 		image.Release(false)
 		return errRefused
 	}
-	err = w.state(p, func(w io.Writer) error { return image.Send(w, have) })
+	err = w.state(p, func(w io.Writer) error { return image.Send(sparingWriter{w, g, p}, have) })
 	image.Release(false)
 	if err != nil {
 		return err
 	}
 	_, err = r.frame()
 	return err
+}
+
+// sparingWriter fails once a slow receiver has made the log take half of the disk's room, since the group makes no checkpoint while it sends.
+// It goes on if no checkpoint could pass the snapshot anyway, as while the receiver has a gap.
+type sparingWriter struct {
+	io.Writer
+	group *Group
+	at    consensus.Point
+}
+
+func (w sparingWriter) Write(p []byte) (int, error) {
+	g, h := w.group, w.group.host
+	_, head := h.log.Bounds()
+	if kept := head - min(head, g.needs.Load()); kept > min(h.logShare(), readableBytes) && g.backing.to.Load() > w.at.Applied.Index {
+		if free, _, err := h.cfg.FS.Space(h.cfg.Dir); err == nil && kept > free {
+			return 0, errors.New("it is taken so slowly that the log would fill the disk")
+		}
+	}
+	return w.Writer.Write(p)
 }
 
 // ServeStream receives what node from sends on a stream that its Transport

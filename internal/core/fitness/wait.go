@@ -82,7 +82,7 @@ func (m *meter) measure(o *Observations) Wait {
 	m.held = max(min(o.Held, time.Second), m.held*9/10)
 	wait := func(less time.Duration) Wait {
 		of := func(d, times time.Duration) time.Duration {
-			return min(times*min(max(d-less, 0), time.Hour), longestWait)
+			return times * max(min(d, longestWait/times)-less, 0)
 		}
 		return Wait{min(max(o.Held, o.Queued), longestWait), of(max(o.Disk.Fsync, o.Disk.Unsynced/4), syncsInWait), of(m.trips[0], tripsInWait)}
 	}

@@ -138,7 +138,7 @@ func (c *cluster) heal() {
 		m.syncTime, m.readOnly, m.disk.Taken = c.usualSync, "", 0
 		m.deleteTime, m.readTime, m.refusing, m.undeletable, m.unreadable = 0, 0, "", "", ""
 		m.start()
-		m.life.StepCost = 0
+		m.life.StepCost, m.life.Slowness = 0, 0
 	}
 	for _, m := range c.active() {
 		c.await("the end of a pause", patience, func() bool { return !m.life.Paused() && c.Now() >= m.hungUntil })

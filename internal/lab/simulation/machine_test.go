@@ -189,7 +189,11 @@ func (m *machine) start() {
 	cfg := node.Config{
 		Settings: node.Settings{Dir: dataDir, StationRate: 5000, History: c.keepHistory, KeptBytes: c.keptRoom(), DeadAfter: c.deadAfter, KeepVote: c.keepVote, Pulse: c.pulse},
 		ID:       m.id, Cores: 2, FeedSegmentBlocks: feedSegmentBlocks, RecentBytes: c.recentBytes, LogSizedFor: c.logSizedFor, Sweeping: c.sweeping, Limits: c.limits,
-		WaitingBytes: c.waitingBytes, WithoutModels: !c.predictable, Inspect: func(in hosted.Inspection) { l.entrySizes = append(l.entrySizes, len(in.Entry)); l.inspect(in) },
+		WaitingBytes: c.waitingBytes, WithoutModels: !c.predictable, Inspect: func(in hosted.Inspection) {
+			l.entrySizes = append(l.entrySizes, len(in.Entry))
+			l.workOn(in)
+			l.inspect(in)
+		},
 		Memory: machineMemory, MemoryUsed: func() uint64 { return m.memoryUsed },
 		StorageKeys: m.storageKeys,
 		FS:          m.disk.Mount(l), Process: l, Network: l, Marks: l, Logger: slog.New(lifeLog{life: l}),

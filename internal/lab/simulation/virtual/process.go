@@ -20,6 +20,8 @@ type Process struct {
 	Skew time.Duration
 	// StepCost is the time that it takes to run a task until its next wait. Its other events are late by that.
 	StepCost time.Duration
+	// Slowness is the time that each unit of Work takes it.
+	Slowness time.Duration
 	// Expects, if set, is asked when a task panics. If it says yes, only that task ends.
 	Expects func(cause any) bool
 
@@ -83,6 +85,11 @@ func (p *Process) Pause(d time.Duration) {
 		p.lostFrom = now + loop.MostOfAPause
 	}
 	p.lostTo, p.busyUntil = max(p.lostTo, now+d), max(p.busyUntil, now+d)
+}
+
+// Work keeps the processor busy for some units of work, once the tasks that now run have come to their waits.
+func (p *Process) Work(units int) {
+	p.busyUntil = max(p.busyUntil, p.world.now) + time.Duration(units)*p.Slowness
 }
 
 // Leap makes the process find that a long time has passed, as after its machine was suspended, while

@@ -1,0 +1,137 @@
+package simulation
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/server/hosted"
+)
+
+// A processor works on each byte that it receives, and on each that it applies. A leader has also checked those, and
+// searched. As on real nodes, about half of the work of one among three is then that of its followers.
+func (l *life) workOn(in hosted.Inspection) {
+	const leading, mostOfReports = 8, 512 // larger entries are a sweep's
+	work := min(len(in.Entry), mostOfReports)
+	if l.Slowness > 0 && in.Replica.Replica.Status().Leading {
+		work += leading * work
+	}
+	l.Work(work)
+}
+
+// usualSlowness fills a node's processor to about three fifths, in a cluster that paced has shaped.
+const usualSlowness = 7 * time.Microsecond
+
+func paced(nodes int) func(*shape) {
+	return func(s *shape) {
+		s.nodes, s.shards, s.rate, s.damaged = nodes, 4*nodes, 20*float64(nodes), 0.1
+		s.usualSync, s.diskBytes, s.compareEvery, s.deadAfter = ms, 1<<30, 1<<20, 20*time.Second
+	}
+}
+
+// runAt gives a machine's processor a share of the usual speed.
+func (m *machine) runAt(speed float64) {
+	m.life.Slowness = time.Duration(float64(usualSlowness) / speed)
+}
+
+func (c *cluster) startProcessors() {
+	for _, m := range c.active() {
+		m.runAt(1)
+	}
+	c.wait(5 * time.Second)
+}
+
+// leaders looks inside the nodes, since a slow one is slow to give its status. It returns the term of each shard, and how many each node leads.
+func (c *cluster) leaders() (terms map[int]uint64, led map[uint32]int) {
+	terms, led = map[int]uint64{}, map[uint32]int{}
+	by := map[int]uint32{}
+	for _, m := range c.active() {
+		for _, s := range m.life.shards {
+			if status, number := s.Replica.Status(), m.life.numbers[s]; status.Leading && status.Term > terms[number] {
+				terms[number], by[number] = status.Term, m.id
+			}
+		}
+	}
+	for _, node := range by {
+		led[node]++
+	}
+	return terms, led
+}
+
+// moves lets time pass, and counts the changes of leader and of topology meanwhile.
+func (c *cluster) moves(d time.Duration) (count uint64) {
+	before, _ := c.leaders()
+	version := c.topology().Version
+	c.wait(d)
+	after, _ := c.leaders()
+	for shard, term := range after {
+		count += term - before[shard]
+	}
+	return count + c.topology().Version - version
+}
+
+func (c *cluster) requirePromptAnswers(d time.Duration) {
+	c.watchAnswers()
+	if c.wait(d); c.slowestAnswer > 2*time.Second {
+		_, led := c.leaders()
+		c.fail("an answer took %v, while the nodes led %v", c.slowestAnswer, led)
+	}
+}
+
+func TestWorkLeavesASlowProcessorAndComesBack(t *testing.T) {
+	scenario(t, 25, paced(3), func(c *cluster) {
+		c.startProcessors()
+		slow, speed := c.anyMachine(), pick(c, 0.3, 0.2, 0.1)
+		slow.runAt(speed)
+		c.wait(5 * time.Second)
+		if _, led := c.leaders(); led[slow.id] > 2 || led[slow.id] > 0 && speed < 0.3 {
+			c.fail("5 s after node %d fell to %g of its speed, the nodes led %v", slow.id, speed, led)
+		}
+		c.wait(5 * time.Second)
+		c.requirePromptAnswers(20 * time.Second)
+		slow.runAt(1)
+		c.await("its share of the leaders", 2*patience, func() bool { _, led := c.leaders(); return led[slow.id] == 4 })
+	})
+}
+
+func TestTheMovingEndsOnUnequalProcessors(t *testing.T) {
+	scenario(t, 100, paced(4), func(c *cluster) {
+		c.startProcessors()
+		all := c.active()
+		slowest := all[0]
+		slowest.runAt(0.25 + 0.15*c.Float64())
+		all[1].runAt(0.8)
+		c.wait(150 * time.Second)
+		// It may still try a step more in that time, which moves a few leaders there and back.
+		if moves := c.moves(time.Minute); moves > 6 {
+			c.fail("after 150 s, there were still %d moves in a minute", moves)
+		}
+		c.requirePromptAnswers(10 * time.Second)
+		holds := func(m *machine) int {
+			return len(slices.DeleteFunc(slices.Clone(c.topology().Shards), func(p *api.Placement) bool { return !slices.Contains(p.Nodes, m.id) }))
+		}
+		if _, led := c.leaders(); holds(slowest) >= holds(all[3]) || led[all[1].id] == 0 || topology.Share(topology.Find(c.topology(), all[3].id)) < topology.FullShare {
+			c.fail("the nodes lead %v, and the slowest holds %d replicas beside a sound one's %d", led, holds(slowest), holds(all[3]))
+		}
+	})
+}
+
+func TestNothingMovesWhenEveryProcessorIsBusy(t *testing.T) {
+	scenario(t, 50, paced(3), func(c *cluster) {
+		c.startProcessors()
+		before, _ := c.leaders()
+		for range 10 {
+			speed := 0.6 + 0.2*c.Float64()
+			for _, m := range c.active() {
+				m.runAt(speed)
+			}
+			c.wait(3 * time.Second)
+		}
+		if after, _ := c.leaders(); !maps.Equal(before, after) {
+			c.fail("the shards' terms went from %v to %v", before, after)
+		}
+	})
+}
