@@ -36,7 +36,7 @@ func TestASlowReceiverOfASnapshotDoesNotFillTheSendersDisk(t *testing.T) {
 	c := newCluster(t, 1, smallDisk, 1, 2, 3)
 	c.check(1, 2, 3)
 	c.stop(1, 2, 3)
-	c.adjust = func(cfg *replica.Config) { cfg.FS, cfg.Final = crowdedFS{vfs.System}, func() bool { return true } }
+	c.adjust = func(cfg *replica.Config) { cfg.FS = crowdedFS{vfs.System} }
 	c.start(1, 2, 3)
 	c.check(1, 2, 3)
 	c.stop(3)

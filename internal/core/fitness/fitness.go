@@ -97,7 +97,7 @@ func (j *Judge) Assess(o *Observations, now time.Duration) *Assessment {
 	serving := j.serving.judge(j.holdings.judge(o), j.started && o.reachesEnough(), passed)
 	wait := j.meter.measure(o)
 	j.peers = judgePeers(j.peers, o, j.meter.mean, passed)
-	j.pace.judge(o, wait, j.meter.mean, timing.Watch+o.Held, j.started)
+	j.pace.judge(o, wait, &j.meter, j.started)
 
 	a := &Assessment{Started: j.started, Peers: j.peers, Lost: lostPeers(o, j.peers), Wait: j.meter.mean, Relief: j.pace.Relief, LeastRoundTrip: slices.Min(j.meter.trips[:])}
 	a.Cores = j.cores.measure(o, a.Wait, a.Relief)

@@ -45,6 +45,9 @@ func (r Relief) Starved() bool { return r.Weight() == 0 && r.Cause == api.Resour
 const (
 	// A node is late while its wait is over timing.Late, and lateFactor times that of most peers. So nothing moves when all are busy.
 	lateFactor = 4
+	// In an overload, the queue gathers at whichever node is a little slower, and the others' stay short on full cores.
+	// So work that is short of CPU moves only to nodes whose own hardly waits.
+	roomUnder = timing.Late / lateFactor
 	// It gives up more for each stepAfter by which its late looks outweigh the others. No look
 	// counts for over a third of that, so one pause of any length moves nothing.
 	stepAfter = time.Second
@@ -66,9 +69,9 @@ type pace struct {
 	probation time.Duration
 }
 
-// judge takes the wait at one look, the mean of the last few, and the time since the last.
-func (p *pace) judge(o *Observations, now, mean Wait, elapsed time.Duration, started bool) {
-	elapsed = min(elapsed, stepAfter/3+1)
+// judge takes the wait at one look.
+func (p *pace) judge(o *Observations, now Wait, m *meter, started bool) {
+	mean, elapsed := m.mean, min(timing.Watch+o.Held, stepAfter/3+1)
 	if p.onTrial = max(0, p.onTrial-elapsed); p.onTrial == 0 && p.Steps <= p.failedAt {
 		p.probation = 0
 	}
@@ -83,14 +86,14 @@ func (p *pace) judge(o *Observations, now, mean Wait, elapsed time.Duration, sta
 	usual, known := p.usualWait(o, cause, math.MaxInt64)
 	limit := max(timing.Late, lateFactor*usual.Longest())
 	// A node that starts has its log to replay, which says nothing of its pace.
-	if known && now.Longest() > limit && (started || cause != api.Resource_RESOURCE_CPU) {
+	if known && now.Longest() > limit && (started && usual.CPU < roomUnder || cause != api.Resource_RESOURCE_CPU) {
 		p.late, p.troubled, p.well = p.late+elapsed, p.troubled+elapsed, max(0, p.well-leastProbation*elapsed/stepAfter)
 		if p.late < stepAfter {
 			return
 		}
 		// When the whole network slows down, the peers' good news is still on its way. It counts only if it was sent after the trouble began.
 		if usual, known = p.usualWait(o, cause, p.troubled-3*timing.Watch); known && now.Longest() > lateFactor*usual.Longest() {
-			p.stepDown(o, cause, now.Longest())
+			p.stepDown(o, cause, now.Longest(), m.held >= timing.Late || now.Disk >= timing.Queue)
 		}
 		return
 	}
@@ -102,7 +105,9 @@ func (p *pace) judge(o *Observations, now, mean Wait, elapsed time.Duration, sta
 	room := mean.CPU <= usual.CPU+timing.Late/16 && !slices.ContainsFunc(o.Replicas, func(r Replica) bool { return !r.Current && !r.Leaderless })
 	well := 2*now.Longest() <= limit && (room || p.Cause != api.Resource_RESOURCE_CPU)
 	if p.Steps > 0 && well && len(o.Alive) > 0 {
-		p.well += elapsed
+		if p.well += elapsed; usual.CPU > timing.Late && mean.CPU < roomUnder { // the peers need it as much as it needed them
+			p.well += (leastProbation - stepAfter) * elapsed / stepAfter
+		}
 		p.takeBack(o)
 	} else if p.well > 0 {
 		p.well = max(0, p.well-elapsed)
@@ -136,13 +141,13 @@ func (p *pace) usualWait(o *Observations, cause api.Resource, longestTrip time.D
 }
 
 // stepDown first gives up all but the leaders, which a fit of a second should not move. Then it halves those.
-// Less work is no cure for a disk or a link, and a node whose reports are about to be refused has no time for steps.
-func (p *pace) stepDown(o *Observations, cause api.Resource, wait time.Duration) {
+// Less work is no cure for a disk or a link, and a node in grave trouble has no time for steps.
+func (p *pace) stepDown(o *Observations, cause api.Resource, wait time.Duration, grave bool) {
 	first, draining := p.atStep == 0, wait < p.atStep/2
 	p.late, p.atStep = 1, wait
 	switch gradual := o.Weighed && cause == api.Resource_RESOURCE_CPU; {
 	case draining:
-	case wait >= timing.Queue || cause == api.Resource_RESOURCE_LINK:
+	case grave || cause == api.Resource_RESOURCE_LINK:
 		p.giveUp(allSteps, cause)
 	case gradual && p.onTrial > 0: // it was well until it took that step back
 		p.giveUp(p.Steps+1, cause)

@@ -160,9 +160,10 @@ func TestNothingMovesWhenAllAreBusyOrNoisy(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	var c *cluster
 	for name, wait := range map[string]func(node int) time.Duration{
-		"all are busy":  func(node int) time.Duration { return time.Duration(200+200*node) * ms },
-		"two are busy":  func(node int) time.Duration { return time.Duration(min(node, 1)*600) * ms },
-		"all are noisy": func(int) time.Duration { return time.Duration(random.ExpFloat64() * float64(150*ms)) },
+		"all are busy":             func(node int) time.Duration { return time.Duration(200+200*node) * ms },
+		"the queue gathers at one": func(node int) time.Duration { return max(time.Duration(1-node)*time.Second, 80*ms) },
+		"two are busy":             func(node int) time.Duration { return time.Duration(min(node, 1)*600) * ms },
+		"all are noisy":            func(int) time.Duration { return time.Duration(random.ExpFloat64() * float64(150*ms)) },
 		"one has its fits": func(node int) time.Duration {
 			return time.Duration(1-min(node, 1)) * max(0, 700*ms-c.now%(3*time.Second)) * 5
 		},
@@ -172,6 +173,16 @@ func TestNothingMovesWhenAllAreBusyOrNoisy(t *testing.T) {
 		if c.run(10 * time.Minute); c.moved() {
 			t.Errorf("%s: the nodes changed their minds %v times", name, c.changes)
 		}
+	}
+}
+
+func TestANodeTakesWorkBackSoonerFromPeersThatAreLate(t *testing.T) {
+	c := newCluster()
+	c.lateUnder(allSteps)
+	c.run(4 * time.Second)
+	c.queue(func(node int) time.Duration { return time.Duration(min(node, 1)) * 500 * ms })
+	if c.run(7 * time.Second); c.changes[0] < 4 || c.relief(0).Steps > 0 {
+		t.Errorf("it changed %d times, and has %+v", c.changes[0], c.relief(0))
 	}
 }
 

@@ -97,6 +97,24 @@ func TestWorkLeavesASlowProcessorAndComesBack(t *testing.T) {
 	})
 }
 
+// Its own handover takes several turns, and each takes it a second.
+func TestFollowersTakeOverFromAStarvedLeader(t *testing.T) {
+	scenario(t, 25, paced(3), func(c *cluster) {
+		c.startProcessors()
+		starved, others := c.anyMachine(), true
+		starved.runAt(0.02)
+		c.wait(4 * time.Second)
+		for _, m := range c.active() {
+			leads := len(slices.DeleteFunc(slices.Clone(m.life.shards), func(s *hosted.Shard) bool { return !s.Replica.Status().Leading }))
+			others = others && (m == starved || leads == c.shards/2)
+		}
+		if _, led := c.leaders(); !others {
+			c.fail("4 s after node %d was starved, the nodes led %v", starved.id, led)
+		}
+		starved.runAt(1)
+	})
+}
+
 func TestTheMovingEndsOnUnequalProcessors(t *testing.T) {
 	scenario(t, 100, paced(4), func(c *cluster) {
 		c.startProcessors()

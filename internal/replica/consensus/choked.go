@@ -36,9 +36,13 @@ func (c *Core) tickChoked() {
 }
 
 // leaderIsChoked waits out the long round trips that follow a pause of this process.
-// A starved leader has been late for a second already, and gets just the time for a handover that works.
+// A starved leader has been late for a second already. So the follower that should lead gives it just the time for a handover that works.
 func (c *Core) leaderIsChoked() bool {
-	return c.leader != 0 && (c.choke.lasted >= second || c.choke.lasted >= handoverTimeout && c.starved(c.leader))
+	return c.leader != 0 && c.choke.lasted >= second || c.leaderIsStarved() && c.choke.lasted >= handoverTimeout && c.preferred == c.opts.ID
+}
+
+func (c *Core) leaderIsStarved() bool {
+	return c.leader != 0 && c.choke.lasted > 0 && c.starved(c.leader)
 }
 
 func (c *Core) starved(id NodeID) bool { return c.opts.Starved != nil && c.opts.Starved(id) }

@@ -182,7 +182,7 @@ func (c *Core) onVoteRequest(from NodeID, m *Message) {
 		return
 	}
 	if m.Kind == PreVote {
-		if from != c.leader && c.leaderIsChoked() {
+		if from != c.leader && (c.leaderIsChoked() || c.leaderIsStarved()) {
 			c.leaderLost(leaderChoked)
 			c.drain()
 		}

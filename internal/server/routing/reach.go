@@ -50,6 +50,9 @@ func (v *View) findReach(peers []uint32, alive map[uint32]*control.Beacon) {
 	was := v.reach.Load()
 	now := &reach{ways: map[uint32]route.Way{}, links: map[uint32]link{}, changes: was.changes, common: true}
 	for _, peer := range peers {
+		if v.leftOut(peer) {
+			continue
+		}
 		hop, lately := peer, was.links[peer]
 		if heard := alive[peer] != nil; !heard || lately.distrusted() {
 			witnesses := slices.DeleteFunc(slices.Clone(peers), func(id uint32) bool { return !fitness.Hears(alive[id], peer) })
@@ -69,7 +72,7 @@ func (v *View) findReach(peers []uint32, alive map[uint32]*control.Beacon) {
 	}
 	now.nodes = append(slices.Collect(maps.Keys(now.ways)), v.self)
 	slices.Sort(now.nodes)
-	now.gatherers = slices.DeleteFunc(slices.Clone(now.nodes), func(id uint32) bool { return slices.Contains(v.excused, id) })
+	now.gatherers = slices.DeleteFunc(slices.Clone(now.nodes), func(id uint32) bool { return v.reliefs[id].Aside() })
 	if len(now.gatherers) == 0 {
 		now.gatherers = now.nodes
 	}
@@ -79,8 +82,13 @@ func (v *View) findReach(peers []uint32, alive map[uint32]*control.Beacon) {
 	v.reach.Store(now)
 }
 
-// Excuse names the nodes that should gather nothing. It is for the goroutine of findReach.
-func (v *View) Excuse(nodes []uint32) { v.excused = nodes }
+// Excuse gives each slow node's relief. It is for the goroutine of findReach.
+func (v *View) Excuse(reliefs map[uint32]fitness.Relief) { v.reliefs = reliefs }
+
+// leftOut says that the search does without a peer, as if it were down. Its late answers would keep every second pass from ending.
+func (v *View) leftOut(peer uint32) bool {
+	return v.reliefs[peer].Starved() && !slices.ContainsFunc(v.Map().Live(), func(shard int) bool { return v.Leader(shard).Node == peer })
+}
 
 // InReach returns the nodes that this one or one of its peers hears, this one included, in order.
 func (v *View) InReach() []uint32 { return v.reach.Load().nodes }

@@ -9,6 +9,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/fitness"
 	"fernmoor.example/reweave/internal/core/route"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shardmap"
@@ -40,8 +41,8 @@ type View struct {
 	vouched  atomic.Bool
 	living   atomic.Pointer[[]uint32]
 	reach    atomic.Pointer[reach]
-	excused  []uint32 // see Excuse
-	rerouted func()   // may be nil
+	reliefs  map[uint32]fitness.Relief // see Excuse
+	rerouted func()                    // may be nil
 }
 
 func newView(self uint32, top func() *api.Topology, m *mesh.Mesh) *View {

@@ -157,22 +157,20 @@ func (w *Watcher) tick(ctx context.Context) {
 
 // followReliefs keeps readers, searches and groups from the nodes that are slow. Release 0.7 would choose other gatherers.
 func (w *Watcher) followReliefs(a *fitness.Assessment, weighed bool) {
-	var aside []uint32
-	var starved []replica.NodeID
-	follow := func(id uint32, relief fitness.Relief) {
-		if relief.Aside() {
-			aside = append(aside, id)
+	reliefs := map[uint32]fitness.Relief{w.ID: a.Relief}
+	for id, peer := range a.Peers {
+		if peer.Relief.Steps > 0 {
+			reliefs[id] = peer.Relief
 		}
+	}
+	if weighed {
+		w.Router.Excuse(reliefs)
+	}
+	var starved []replica.NodeID
+	for id, relief := range reliefs {
 		if relief.Starved() {
 			starved = append(starved, replica.NodeID(id))
 		}
-	}
-	follow(w.ID, a.Relief)
-	for id, peer := range a.Peers {
-		follow(id, peer.Relief)
-	}
-	if weighed {
-		w.Router.Excuse(aside)
 	}
 	w.Replicas.Host().Relieve(a.Relief.Aside(), starved)
 }
