@@ -60,7 +60,7 @@ const (
 type pace struct {
 	Relief
 	late, well time.Duration // what counts towards the next step, each way
-	troubled   time.Duration // since late was last 0
+	troubled   time.Duration // since this trouble began
 	atStep     time.Duration // the wait at the last step of this trouble
 	// onTrial is what is left of provenAfter, since the node last took work back.
 	onTrial time.Duration
@@ -93,11 +93,11 @@ func (p *pace) judge(o *Observations, now Wait, m *meter, started bool) {
 		}
 		// When the whole network slows down, the peers' good news is still on its way. It counts only if it was sent after the trouble began.
 		if usual, known = p.usualWait(o, cause, p.troubled-3*timing.Watch); known && now.Longest() > lateFactor*usual.Longest() {
-			p.stepDown(o, cause, now.Longest(), m.held >= timing.Late || now.Disk >= timing.Queue)
+			p.stepDown(o, cause, mean.Longest(), m.held >= timing.Late || now.Disk >= timing.Queue)
 		}
 		return
 	}
-	if p.late, p.troubled = max(0, p.late-elapsed), p.troubled+elapsed; p.late == 0 {
+	if p.late, p.troubled = max(0, p.late-elapsed), p.troubled+elapsed; p.late == 0 && mean.Longest() <= limit {
 		p.troubled, p.atStep = 0, 0
 	}
 	// The wait for a core stays short until the cores are nearly full, so only one as short as the peers' shows room for more.
@@ -144,7 +144,7 @@ func (p *pace) usualWait(o *Observations, cause api.Resource, longestTrip time.D
 // Less work is no cure for a disk or a link, and a node in grave trouble has no time for steps.
 func (p *pace) stepDown(o *Observations, cause api.Resource, wait time.Duration, grave bool) {
 	first, draining := p.atStep == 0, wait < p.atStep/2
-	p.late, p.atStep = 1, wait
+	p.late, p.atStep = 0, wait
 	switch gradual := o.Weighed && cause == api.Resource_RESOURCE_CPU; {
 	case draining:
 	case grave || cause == api.Resource_RESOURCE_LINK:

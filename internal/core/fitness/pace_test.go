@@ -124,6 +124,19 @@ func TestANodeShortOfCPUGivesUpItsStationsFirstAndAllItsLeadersWithinFiveSeconds
 	}
 }
 
+func TestAGoodLookDoesNotEndATrouble(t *testing.T) {
+	c := newCluster()
+	c.queue(func(node int) time.Duration {
+		if node > 0 || c.judges[0].pace.atStep > 0 && c.judges[0].pace.late == 0 && c.now%(2*timing.Watch) == 0 {
+			return 5 * ms
+		}
+		return 800 * ms
+	})
+	if c.run(4 * time.Second); c.relief(0).Steps < allSteps {
+		t.Errorf("it has %+v", c.relief(0))
+	}
+}
+
 func TestANodeKeepsWhatItCanCarryAndTriesMoreLessAndLessOften(t *testing.T) {
 	for steps := uint32(1); steps <= allSteps; steps++ {
 		c, right := newCluster(), 0

@@ -163,7 +163,7 @@ func (e *end) deliver(packets int, retry time.Duration) {
 
 func (e *end) take(p packet) {
 	e.inbox = append(e.inbox, p)
-	e.host.Work(min(len(p.data), segmentBytes)) // a snapshot's bytes are cheap, and a real processor would not serve them in one go
+	e.Work(min(len(p.data), segmentBytes)) // a snapshot's bytes are cheap, and a real processor would not serve them in one go
 	loop.Signal(e.arrived)
 	if errors.Is(p.last, syscall.ECONNRESET) {
 		e.onReset()
