@@ -43,25 +43,6 @@ func (o outage) since(unixMs int64) time.Duration {
 	return time.Duration(max(o.toMs-max(o.fromMs, unixMs), 0)) * time.Millisecond
 }
 
-// sendingBacklog counts the stations that have lately offered old reports. It returns 0 if they are too few to explain a fleet's losses.
-func sendingBacklog(status *api.ClusterStatus, now time.Time, lately time.Duration) int {
-	connected, sending := 0, map[uint64]bool{}
-	for _, n := range status.Nodes {
-		for _, s := range n.Stations {
-			if s.Connected {
-				connected++
-			}
-			if now.Sub(time.UnixMilli(s.LastBacklogUnixMs)) < lately {
-				sending[s.Station] = true
-			}
-		}
-	}
-	if len(sending)*troubleShare < connected {
-		return 0
-	}
-	return len(sending)
-}
-
 func lastReportMs(status *api.ClusterStatus) (lastMs int64) {
 	for _, n := range status.Nodes {
 		for _, s := range n.Stations {

@@ -10,7 +10,6 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/trend"
 )
 
 const (
@@ -19,8 +18,6 @@ const (
 	// So are this many from registered meters, however large the fleet: one a second, over a whole trend.
 	manyCount    = 600
 	stalledAfter = time.Minute
-	// stillSending outlasts the hold of a station's last damaged copies.
-	stillSending = 10 * time.Second
 	// leastTrend lets the stations begin their backlogs before a share of lost readings is believed.
 	leastTrend = 3 * time.Second
 )
@@ -37,18 +34,10 @@ var remedies = map[api.Reason]string{
 	api.Reason_REASON_UNCONFIRMED:     "Check those meters' keys and counters. If only a counter has jumped, the meter's next frame settles it.",
 }
 
-// backlog says what may still bring the readings that are missing.
-type backlog struct {
-	stations int
-	// inRepair says that a second pass has yet to search the damaged copies that they have sent.
-	inRepair bool
-}
-
 // trafficProblems are those of meters, stations and consumers, which sound nodes may well have.
 func trafficProblems(status *api.ClusterStatus, r Report, now time.Time) []Problem {
 	trends, troubled := longestTrends(status), r.TroubledMeters
-	late := backlog{stations: sendingBacklog(status, now, stillSending)}
-	late.inRepair = r.SecondPass.Owed > 0 && sendingBacklog(status, now, trend.Window) > 0
+	late := backlogOf(status, r.SecondPass, now)
 	problems := slices.Concat(stationsSilent(status, now), stationsGone(status, now), metersSilent(r.Totals, late), readingsMissed(trends, late),
 		metersTroubled(troubled), payloadsGarbled(status), consumersStalled(trends))
 	for i := range problems {
@@ -87,7 +76,7 @@ func readingsMissed(trends map[uint32]*api.Trend, late backlog) (problems []Prob
 	damaged := unrecoverable[api.Reason_REASON_TOO_DAMAGED] + unrecoverable[api.Reason_REASON_NOISE]
 	switch {
 	case !large(lost, lost+delivered) || inSeconds(seconds) < leastTrend:
-	case late.stations > 0:
+	case late.widespread || late.stations > 0 && !large(lost-min(lost, late.spooled), lost+delivered):
 		problems = append(problems, Problem{Kind: "backlog",
 			What: fmt.Sprintf("A backlog is catching up, from %s. %s", english.Plural(late.stations, "station", ""), tell(lost, lost+delivered, "readings", "have yet to come")),
 			Risk: Safe, Data: "No loss is known yet: stations send their newest reports first, and then what they have kept.",
@@ -123,7 +112,7 @@ func metersSilent(t Totals, late backlog) []Problem {
 		return nil
 	}
 	risk := Losing
-	if late.stations > 0 || late.inRepair {
+	if late.widespread || late.inRepair {
 		risk = AtRisk
 	}
 	return []Problem{{Kind: "meters_silent",

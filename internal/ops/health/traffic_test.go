@@ -67,6 +67,15 @@ func TestTrafficProblems(t *testing.T) {
 			s.Nodes[1].Replicas[0].Trend.Unrecoverable = []uint64{api.Reason_REASON_TOO_DAMAGED: damaged}
 		}
 	}
+	oneOfMany := func(spoolBytes uint64) func(*api.ClusterStatus) {
+		return func(s *api.ClusterStatus) {
+			backlog(time.Second)(s)
+			s.Nodes[0].Stations[0].Spool = &api.Spool{UsedBytes: spoolBytes}
+			for i := range uint64(30) {
+				s.Nodes[0].Stations = append(s.Nodes[0].Stations, &api.StationStatus{Station: 1 + i, Connected: true})
+			}
+		}
+	}
 	for name, c := range map[string]struct {
 		change func(*api.ClusterStatus)
 		says   string
@@ -81,6 +90,8 @@ func TestTrafficProblems(t *testing.T) {
 		"it is in repair":       {inRepair(time.Minute, 2000), "A backlog is being repaired"},
 		"too little to repair":  {inRepair(time.Minute, 100), "88% of readings (880) were lost"},
 		"a pass for other ends": {inRepair(time.Hour, 2000), "88% of readings (880) were lost"},
+		"one long backlog":      {oneOfMany(70 * 880), "A backlog is catching up, from 1 station"},
+		"one short backlog":     {oneOfMany(70 * 100), "88% of readings (880) were lost"},
 		"a quiet network":       {silent(100), ""},
 		"some neighbours":       {trend(unknown(50, 1000)), ""},
 		"too few to tell":       {trend(unknown(5, 6)), ""},

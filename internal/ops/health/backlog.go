@@ -1,0 +1,47 @@
+package health
+
+import (
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/trend"
+)
+
+// backlog says what may still bring the readings that are missing.
+type backlog struct {
+	// stations counts those that are sending old reports, and spooled is about the most that they have left.
+	stations int
+	spooled  uint64
+	// widespread says that they are enough to explain any of a fleet's losses.
+	widespread bool
+	// inRepair says that a second pass has yet to search the damaged copies of such a backlog.
+	inRepair bool
+}
+
+func backlogOf(status *api.ClusterStatus, passes SecondPass, now time.Time) backlog {
+	const (
+		stillSending = 10 * time.Second // which outlasts the hold of a station's last damaged copies
+		reportBytes  = 40               // in a spool, with the shortest readings
+	)
+	connected, lately, spoolBytes := 0, map[uint64]bool{}, map[uint64]uint64{}
+	for _, n := range status.Nodes {
+		for _, s := range n.Stations {
+			if s.Connected {
+				connected++
+			}
+			ago := now.Sub(time.UnixMilli(s.LastBacklogUnixMs))
+			if ago < trend.Window {
+				lately[s.Station] = true
+			}
+			if ago < stillSending {
+				spoolBytes[s.Station] = max(spoolBytes[s.Station], s.Spool.GetUsedBytes())
+			}
+		}
+	}
+	many := func(stations int) bool { return stations > 0 && stations*troubleShare >= connected }
+	b := backlog{stations: len(spoolBytes), widespread: many(len(spoolBytes)), inRepair: passes.Owed > 0 && many(len(lately))}
+	for _, bytes := range spoolBytes {
+		b.spooled += bytes / reportBytes
+	}
+	return b
+}
