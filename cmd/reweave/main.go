@@ -34,6 +34,7 @@ type commands struct {
 	Dashboard  dashboardCmd   `cmd:"" help:"Watch the cluster in a browser."`
 	Station    cli.Station    `cmd:"" help:"Run the agent beside a gateway's packet forwarder."`
 	Shared     sharedAgentCmd `cmd:"" name:"shared-agent" help:"Run one agent for many gateways, which send to it over the network."`
+	Bridge     bridgeCmd      `cmd:"" help:"Connect the agents and the forwarder to a network server that takes only Basics Station."`
 	Inspect    cli.Inspect    `cmd:"" help:"Show the reports that the agent would make of a captured datagram."`
 	Forward    forwardCmd     `cmd:"" help:"Carry readings to a network server, MQTT, HTTP, PostgreSQL or Kafka."`
 	Sim        simCmd         `cmd:"" help:"Make, score and play reception logs."`

@@ -12,7 +12,7 @@ import (
 
 // These report nothing. A script learns how they went from their exit status, and what they did from status --json.
 var (
-	services = []string{"serve", "demo", "cluster up", "sync", "dashboard", "station", "shared-agent", "forward", "backups run"}
+	services = []string{"serve", "demo", "cluster up", "sync", "dashboard", "station", "shared-agent", "bridge", "forward", "backups run"}
 	// changes tell a person of their progress.
 	changes = []string{"cluster", "backup", "backups setup", "backups stop", "restore", "credential revoke", "credential admit", "credential rotate", "consumers remove", "consumers skip"}
 	// writers print a file, or the paths of those that they wrote.

@@ -53,15 +53,14 @@ func (l *tracker) takeListed() (items []*Item) {
 		if a.listing == nil || len(a.listing.outcome) == 0 {
 			continue
 		}
-		switch err := <-a.listing.outcome; {
-		case err == nil:
-			for _, b := range a.batches[:a.listing.batches] {
-				items, a.readings = append(items, l.retire(b)...), a.readings-len(b.items)
-			}
-			a.batches, a.listing = slices.Delete(a.batches, 0, a.listing.batches), nil
-		default:
+		if err := <-a.listing.outcome; err != nil {
 			a.listing.failed = true
+			continue
 		}
+		for _, b := range a.batches[:a.listing.batches] {
+			items, a.readings = append(items, l.retire(b)...), a.readings-len(b.items)
+		}
+		a.batches, a.listing = slices.Delete(a.batches, 0, a.listing.batches), nil
 	}
 	return items
 }

@@ -38,6 +38,7 @@ type outage struct {
 type aftermath struct {
 	sent, used, inDoubt int
 	unlisted            int // registered meters' that are neither used nor in doubt
+	crowdedOut          int // of those used, for want of The Things Stack's workers
 	strangersLost       int // of the frames that unregistered meters sent after the server's return
 }
 
@@ -86,9 +87,10 @@ func (o outage) play(t testing.TB) (a aftermath) {
 	}
 
 	used, listed := map[int]bool{}, map[int]bool{}
-	for _, u := range server.Record().Used() {
+	for _, u := range semtechtest.Used(server.Record().Uplinks) {
 		used[int(u.Tmst)] = true
 	}
+	a.crowdedOut = len(used) - len(semtechtest.Used(semtechtest.Uncrowded(server.Record().Uplinks)))
 	for _, r := range c.inDoubt("network-server") {
 		listed[int(r.Receptions[0].Report.Tmst)] = true
 	}
@@ -120,6 +122,7 @@ func BenchmarkOutage(b *testing.B) {
 	a := outage{lasts: *outageLasts, interval: *outageInterval, rate: *outageRate, program: *outageProgram}.play(b)
 	b.ReportMetric(outageLasts.Seconds()*float64(*outageRate), "readings-in-outage")
 	b.ReportMetric(float64(a.sent-a.used), "lacking")
+	b.ReportMetric(float64(a.crowdedOut), "crowded-out")
 	b.ReportMetric(float64(a.inDoubt), "in-doubt")
 	b.ReportMetric(float64(a.unlisted), "lacking-unlisted")
 }

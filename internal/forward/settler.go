@@ -50,7 +50,7 @@ func (s *settler) untried() (first, listedTo client.Cursors) {
 	defer s.mu.Unlock()
 	first = client.Cursors{}
 	for _, p := range s.listed {
-		if least, any := first[p.Shard]; isStillTried(p) && !p.shunned.Load() && (!any || p.Reading.Offset < least) {
+		if least, found := first[p.Shard]; isStillTried(p) && !p.shunned.Load() && (!found || p.Reading.Offset < least) {
 			first[p.Shard] = p.Reading.Offset
 		}
 	}

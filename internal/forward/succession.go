@@ -117,7 +117,7 @@ func (s *Subscriber) tellTried(ctx context.Context, book *tracker, now time.Time
 			continue
 		}
 		tried := a.handledTo()
-		if first, any := untried[shard]; any {
+		if first, found := untried[shard]; found {
 			tried = min(tried, first)
 		}
 		if mark.busy = tried > mark.told; mark.busy {

@@ -16,19 +16,19 @@ import (
 )
 
 // ChirpStack acknowledges an empty PUSH_DATA from any gateway. The Things Stack, since 3.37, answers
-// only the gateways that are registered with it. So silence towards probeGateway must hold nothing up.
+// only the gateways that are registered with it. So silence towards semtech.ProbeGateway must hold nothing up.
 
 const (
 	// connectFor outlasts the move from a silent address, and a slow answer from the next.
 	connectFor = semtech.LongestRoundTrip + time.Second
-	// If probeGateway gets no answer, a start reads verdicts for at most sampleFor after the first, to learn the names of so many real gateways.
+	// If semtech.ProbeGateway gets no answer, a start reads verdicts for at most sampleFor after the first, to learn the names of so many real gateways.
 	sampleFor, sampledGateways = 2 * time.Second, 16
 )
 
 // Connect implements forward.Target. UDP has nothing to set up, so it only sees that nothing
 // speaks against the address. It waits for a first answer, which shows how slow the server is.
 func (s *Server) Connect(ctx context.Context) (forward.Conn, error) {
-	if err := semtech.CheckPresent(ctx, s.pusher.Address, probeGateway); err != nil {
+	if err := semtech.CheckPresent(ctx, s.pusher.Address, semtech.ProbeGateway); err != nil {
 		return nil, fmt.Errorf("no network server answers at %s: %w", s.pusher.Address, err)
 	}
 	s.firstAnswer.Do(func() {

@@ -27,8 +27,6 @@ const (
 	probeFor    = 8 * resendAfter
 	probeEvery  = 200 * time.Millisecond
 	flushEvery  = 10 * time.Millisecond
-	// probeGateway is a locally administered EUI, "REWEAVE", so that no real gateway seems to be up.
-	probeGateway = 0x02_52_45_57_45_41_56_45
 )
 
 // Server is a forward.Target.
@@ -85,7 +83,7 @@ func New(config Config) (*Server, error) {
 	}
 	s := &Server{log: config.Log, gatherer: newGatherer(), undelivered: map[uplink]*delivery{}, lines: lines{}, sidings: sidings{}, withheld: map[uint32][]*delivery{},
 		pusher: semtech.NewPusher(semtech.PusherConfig{Address: config.Address, LargeBuffer: config.LargeBuffer, GatewayRate: config.GatewayRate,
-			ResendAfter: resendAfter, ProbeAs: probeGateway, Log: config.Log})}
+			ResendAfter: resendAfter, ProbeAs: semtech.ProbeGateway, Log: config.Log})}
 	s.settlesLate, s.passages.keepFor, s.longLines, s.cameLate = config.SettleLate, staleAfter, map[meter]bool{}, map[uint64]int{}
 	s.heardBy = map[uint64]int{}
 	s.staleNote.Interval, s.downNote.Interval, s.ignoredNote.Interval = time.Minute, 10*time.Second, 10*time.Second

@@ -3,15 +3,20 @@ package semtech
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 )
 
 // CheckAddress refuses what can never be a server's host:port. It looks no name
 // up, since that may fail only for now.
 func CheckAddress(address string) error {
+	if strings.HasPrefix(address, "wss://") || strings.HasPrefix(address, "ws://") {
+		return errors.New("such a server allows each gateway one connection, which its agent and the forwarder must share: give the URL to `reweave bridge`, and here the bridge's HOST:PORT")
+	}
 	_, _, err := splitAddress(address)
 	return err
 }

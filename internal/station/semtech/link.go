@@ -22,6 +22,8 @@ const (
 	answersBytes = 2 << 20
 	// probeToken is that of the empty datagrams which only ask for a sign of life.
 	probeToken = 0
+	// ProbeGateway is a locally administered EUI, "REWEAVE", for probes after which no real gateway must seem to be up.
+	ProbeGateway = 0x02_52_45_57_45_41_56_45
 )
 
 func probe(gateway uint64) Datagram {

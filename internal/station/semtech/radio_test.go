@@ -6,8 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"fernmoor.example/reweave/api"
 	"github.com/tidwall/gjson"
+
+	"fernmoor.example/reweave/api"
 )
 
 func members(t testing.TB, rxpk string) (object map[string]any) {

@@ -8,6 +8,14 @@ import "github.com/tidwall/gjson"
 // subtracts without a sign, so a time that has passed seems over an hour ahead, and gets TOO_EARLY.
 // A downlink that is really too early would have to come minutes before its time.
 func CameLate(txAck []byte) bool {
-	refusal := gjson.GetBytes(txAck, "txpk_ack.error").Str
+	refusal := RefusalIn(txAck)
 	return refusal == "TOO_LATE" || refusal == "TOO_EARLY"
+}
+
+// RefusalIn returns why the JSON of a TX_ACK refuses its downlink, or "" if the gateway has taken it.
+func RefusalIn(txAck []byte) string {
+	if refusal := gjson.GetBytes(txAck, "txpk_ack.error").Str; refusal != "NONE" {
+		return refusal
+	}
+	return ""
 }

@@ -162,24 +162,34 @@ type Record struct {
 	Routes   int // how often a gateway's downlink address has been set or changed
 }
 
-// Used returns the data uplinks that a server would pass on to its applications. It has acknowledged the others too.
-//
-// ChirpStack and The Things Stack both drop a frame unless its counter is above its meter's latest. The Things Stack also has
-// 32 workers for each gateway, and drops a frame that finds none free. Each frame holds one while its copies are collected.
-func (r Record) Used() (used []Uplink) {
-	const workers, collectFor = 32, 200 * time.Millisecond
-	next, busy := map[uint32]uint32{}, map[uint64][]time.Time{}
-	for _, u := range r.Uplinks {
-		working := slices.DeleteFunc(busy[u.Gateway], func(since time.Time) bool { return u.At.Sub(since) >= collectFor })
-		if busy[u.Gateway] = working; len(working) >= workers || u.Stat != 1 || len(u.Data) < 12 {
+// Used returns the data uplinks that a server would pass on to its applications. It has acknowledged the others too:
+// ChirpStack and The Things Stack both drop a frame unless its counter is above its meter's latest.
+func Used(uplinks []Uplink) (used []Uplink) {
+	next := map[uint32]uint32{}
+	for _, u := range uplinks {
+		if u.Stat != 1 || len(u.Data) < 12 {
 			continue
 		}
-		busy[u.Gateway] = append(working, u.At)
 		if addr, fcnt := binary.LittleEndian.Uint32(u.Data[1:]), uint32(binary.LittleEndian.Uint16(u.Data[6:])); fcnt >= next[addr] {
 			next[addr], used = fcnt+1, append(used, u)
 		}
 	}
 	return used
+}
+
+// Uncrowded leaves out the uplinks that The Things Stack would drop before that. It has 32 workers for each
+// gateway and no queue, and each frame holds one while its copies are collected. A stall of the test's machine looks like a crowd.
+func Uncrowded(uplinks []Uplink) (handled []Uplink) {
+	const workers, collectFor = 32, 200 * time.Millisecond
+	busy := map[uint64][]time.Time{}
+	for _, u := range uplinks {
+		working := slices.DeleteFunc(busy[u.Gateway], func(since time.Time) bool { return u.At.Sub(since) >= collectFor })
+		if len(working) < workers {
+			working, handled = append(working, u.At), append(handled, u)
+		}
+		busy[u.Gateway] = working
+	}
+	return handled
 }
 
 // ReceiveDelay is how long after an uplink the server's answer goes on air.
