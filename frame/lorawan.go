@@ -135,9 +135,14 @@ type block = aes128.Block
 // uplinkBlock returns the block that LoRaWAN derives both its key stream
 // (kind 0x01) and the start of its MIC input (kind 0x49) from.
 func uplinkBlock(kind byte, addr DevAddr, fcnt uint32, last byte) (b block) {
-	binary.LittleEndian.PutUint64(b[:], uint64(kind)|uint64(addr)<<48)
-	binary.LittleEndian.PutUint64(b[8:], uint64(addr)>>16|uint64(fcnt)<<16|uint64(last)<<56)
+	lo, hi := uplinkHalves(kind, addr, fcnt, last)
+	binary.LittleEndian.PutUint64(b[:], lo)
+	binary.LittleEndian.PutUint64(b[8:], hi)
 	return b
+}
+
+func uplinkHalves(kind byte, addr DevAddr, fcnt uint32, last byte) (lo, hi uint64) {
+	return uint64(kind) | uint64(addr)<<48, uint64(addr)>>16 | uint64(fcnt)<<16 | uint64(last)<<56
 }
 
 // KeyStream encrypts and decrypts one session's payloads on one port. It is not safe for concurrent use.
@@ -170,25 +175,17 @@ func (k *KeyStream) setKey(s *Session, port uint8) {
 
 // XOR encrypts or decrypts, in place, the payload of the uplink with counter fcnt.
 func (k *KeyStream) XOR(payload []byte, fcnt uint32) {
-	// The blocks are all written before any is read, and all encrypted before any is used, so that the steps overlap.
-	var streams [4]block
-	for done := 0; len(payload) > 0; done += len(streams) {
-		some := streams[:min(len(streams), (len(payload)+15)/16)]
-		for i := range some {
-			some[i] = uplinkBlock(0x01, k.addr, fcnt, byte(done+i+1))
-		}
-		for i := range some {
-			k.cipher.Encrypt(&some[i])
-		}
-		for i := range some {
-			payload = xorBlock(payload, &some[i])
-		}
+	var stream aes128.Stream
+	for done := 0; len(payload) > 0; done += len(stream) / len(block{}) {
+		lo, hi := uplinkHalves(0x01, k.addr, fcnt, byte(done+1))
+		k.cipher.Count(&stream, len(payload), lo, hi)
+		payload = xorStart(payload, stream[:])
 	}
 }
 
-// xorBlock adds b to the start of data, and returns the rest. For so few bytes, subtle.XORBytes costs more than AES does.
-func xorBlock(data []byte, b *block) []byte {
-	le, with := binary.LittleEndian, b[:]
+// xorStart adds some bytes to the start of data, and returns the rest. For so few bytes, subtle.XORBytes costs more than AES does.
+func xorStart(data, with []byte) []byte {
+	le := binary.LittleEndian
 	for ; len(data) >= 8 && len(with) >= 8; data, with = data[8:], with[8:] {
 		le.PutUint64(data, le.Uint64(data)^le.Uint64(with))
 	}
@@ -215,7 +212,7 @@ func messageMAC(s *Session, fcnt uint32, msg []byte) block {
 		last[n] = 0x80
 		double(&subkey)
 	}
-	xorBlock(last[:], &subkey)
+	xorStart(last[:], subkey[:])
 	c.Chain(&state, last[:])
 	return state
 }

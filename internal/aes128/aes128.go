@@ -10,6 +10,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/subtle"
+	"encoding/binary"
 )
 
 // Block is a key, or one block of data.
@@ -67,4 +68,21 @@ func (c *Cipher) Chain(state *Block, data []byte) {
 func (c *Cipher) Encrypt(b *Block) {
 	var zero Block
 	c.Chain(b, zero[:])
+}
+
+// Stream is as many blocks as the processor encrypts side by side, in the time of one.
+type Stream = [4 * aes.BlockSize]byte
+
+// Count encrypts blocks that count up in their last byte, and fills at least size bytes of out. lo and hi are the
+// first one's halves, little-endian: a block that was written by halves cannot be read whole without a stall.
+func (c *Cipher) Count(out *Stream, size int, lo, hi uint64) {
+	if c.library == nil {
+		count(&c.keys, lo, hi, out)
+		return
+	}
+	for at := 0; at < min(size, len(out)); at, hi = at+aes.BlockSize, hi+1<<56 {
+		binary.LittleEndian.PutUint64(out[at:], lo)
+		binary.LittleEndian.PutUint64(out[at+8:], hi)
+		c.Encrypt((*Block)(out[at:]))
+	}
 }

@@ -55,3 +55,21 @@ func TestANativeCipherAllocatesNothing(t *testing.T) {
 		t.Errorf("%v allocations", n)
 	}
 }
+
+func TestBothWaysCountAlike(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 10_000 {
+		var key Block
+		for i := range key {
+			key[i] = byte(random.Uint32())
+		}
+		var usual Cipher
+		var got, want Stream
+		lo, hi := random.Uint64(), random.Uint64()
+		usual.SetKey(&key)
+		usual.Count(&got, len(got), lo, hi)
+		if (&Cipher{library: newLibrary(key)}).Count(&want, len(want), lo, hi); got != want {
+			t.Fatalf("key %x and block %x %x gave %x, want %x", key, lo, hi, got, want)
+		}
+	}
+}

@@ -11,3 +11,6 @@ func expand(keys *roundKeys, key *Block)
 
 //go:noescape
 func chain(keys *roundKeys, state *Block, data []byte)
+
+//go:noescape
+func count(keys *roundKeys, lo, hi uint64, out *Stream)

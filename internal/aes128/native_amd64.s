@@ -75,3 +75,38 @@ block:
 done:
 	MOVOU X0, (BX)
 	RET
+
+#define ROUND4(op, n) MOVOU (16*n)(AX), X4; op X4, X0; op X4, X1; op X4, X2; op X4, X3
+
+// func count(keys *roundKeys, lo, hi uint64, out *Stream)
+TEXT ·count(SB), NOSPLIT, $0-32
+	MOVQ       keys+0(FP), AX
+	MOVQ       lo+8(FP), X0
+	MOVQ       hi+16(FP), X4
+	MOVQ       out+24(FP), BX
+	PUNPCKLQDQ X4, X0
+	MOVL       $1, CX
+	MOVQ       CX, X5
+	PSLLO      $15, X5
+	MOVO       X0, X1
+	PADDB      X5, X1
+	MOVO       X1, X2
+	PADDB      X5, X2
+	MOVO       X2, X3
+	PADDB      X5, X3
+	ROUND4(PXOR, 0)
+	ROUND4(AESENC, 1)
+	ROUND4(AESENC, 2)
+	ROUND4(AESENC, 3)
+	ROUND4(AESENC, 4)
+	ROUND4(AESENC, 5)
+	ROUND4(AESENC, 6)
+	ROUND4(AESENC, 7)
+	ROUND4(AESENC, 8)
+	ROUND4(AESENC, 9)
+	ROUND4(AESENCLAST, 10)
+	MOVOU      X0, (BX)
+	MOVOU      X1, 16(BX)
+	MOVOU      X2, 32(BX)
+	MOVOU      X3, 48(BX)
+	RET
