@@ -290,8 +290,8 @@ func lastOf(reports []byte) (last record.Report) {
 	return last
 }
 
-// try writes the first candidate whose tag holds, if there is one. Otherwise it may keep the best.
-func (c *checks) try(now time.Duration, request *control.Candidates) bool {
+// try writes the first candidate whose tag holds, if there is one. Otherwise it may keep the best. Meters are wanted as in metersAt.
+func (c *checks) try(now time.Duration, request *control.Candidates, wanted func(next uint32) bool) bool {
 	newest := lastOf(request.Reports)
 	if newest != nil && c.layoutOf(newest) != nil && c.layoutOf(newest).HasOnlyMIC() {
 		return c.tryPlain(now, request)
@@ -310,7 +310,7 @@ func (c *checks) try(now time.Duration, request *control.Candidates) bool {
 			}
 			c.shard.Sessions.Warm(c.addrs[i:])
 		}
-		meters := c.metersFor(request, scope, layout, frame.DevAddr(c.addrs[i]), c.lows[i], candidate.Likely)
+		meters := c.metersFor(request, scope, layout, frame.DevAddr(c.addrs[i]), c.lows[i], candidate.Likely, wanted)
 		if len(meters) == 0 {
 			continue
 		}

@@ -122,13 +122,13 @@ func (c *checks) scopeOfCandidates(request *control.Candidates) (widest scope) {
 
 // metersFor is metersAt for a candidate. If history has found the whole counter, its meter gets only that. Any other is also
 // listed for each open counter in scope that ends in the frame's bits, as if that were its next, unless it gets that trial anyway.
-func (t *term) metersFor(request *control.Candidates, s scope, layout *frame.Layout, addr frame.DevAddr, low uint32, likely bool) []verify.Meter {
+func (t *term) metersFor(request *control.Candidates, s scope, layout *frame.Layout, addr frame.DevAddr, low uint32, likely bool, wanted func(next uint32) bool) []verify.Meter {
 	counter, wrap := verify.CounterIn(layout, low), uint32(1)<<layout.CounterBits()
 	expected := request.ExpectedNext > 0 && (request.ExpectedNext-1)%wrap == low
 	if s.isUsual() && !expected {
-		return t.metersAt(layout, addr, func(next uint32) bool { return likely || counter.IsNear(next) })
+		return t.metersAt(layout, addr, func(next uint32) bool { return (likely || counter.IsNear(next)) && wanted(next) })
 	}
-	for i, m := range t.metersAt(layout, addr, anyMeter) {
+	for i, m := range t.metersAt(layout, addr, wanted) {
 		if expected && t.shard.Sessions.At(table.Row(m.ID)).ID() == request.ExpectedSession {
 			t.meters[i].Next = request.ExpectedNext - 1
 			continue

@@ -29,11 +29,12 @@ type glimpses struct {
 	ahead    table.Prefetch
 
 	// Scratch for one address.
-	senders   []infer.Sender
-	copies    []repair.Copy
-	frames    [][]byte
-	candidate control.Candidate
-	request   control.Candidates
+	senders     []infer.Sender
+	copies      []repair.Copy
+	frames      [][]byte
+	candidate   control.Candidate
+	request     control.Candidates
+	sendersNext uint32
 }
 
 type damagedCopy struct {
@@ -55,8 +56,8 @@ func (g *glimpses) noteDamaged(u shown, reason api.Reason) {
 	g.newest[u.addr] = int32(len(g.damaged))
 }
 
-// run has each frame that it rebuilds tried.
-func (g *glimpses) run(try func(*control.Candidates)) {
+// run has each frame that it rebuilds tried. That need be only with its sender, since the search will try all meters if it fails.
+func (g *glimpses) run(try func(request *control.Candidates, sendersNext uint32)) {
 	for i := 0; i < len(g.intact) && len(g.newest) > 0; i++ {
 		delete(g.newest, g.intact[i])
 	}
@@ -73,7 +74,7 @@ func (g *glimpses) run(try func(*control.Candidates)) {
 		g.warm(batch)
 		for _, newest := range batch {
 			if g.rebuild(newest) {
-				try(&g.request)
+				try(&g.request, g.sendersNext)
 			}
 		}
 		batch = batch[:0]
@@ -126,6 +127,7 @@ func (g *glimpses) rebuild(newest damagedCopy) bool {
 		return false
 	}
 	q := &g.request
+	g.sendersNext = m.Next
 	q.Candidates, q.Reports = append(q.Candidates[:0], &g.candidate), q.Reports[:0]
 	q.ExpectedSession, q.ExpectedNext, q.Expected = m.Session, m.FCnt+1, g.glimpser.Expected()
 	for _, r := range reports {

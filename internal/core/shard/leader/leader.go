@@ -205,7 +205,7 @@ func (l *Leader) Try(now time.Duration, id RequestID, request *control.Candidate
 		l.answer(Answer{To: id, Moved: true})
 		return true
 	}
-	found := l.checks.try(now, request)
+	found := l.checks.try(now, request, anyMeter)
 	if found {
 		l.recoveries = append(l.recoveries, id)
 	}
@@ -282,7 +282,11 @@ func (l *Leader) Postponing() bool { return len(l.searches.postponed) > 0 }
 // It is due every timing.ShardTick, and sooner while Retrying or Postponing.
 func (l *Leader) Tick(now time.Duration) {
 	clock := now + l.skew
-	l.glimpses.run(func(request *control.Candidates) { l.Try(now, Nobody, request) })
+	l.glimpses.run(func(request *control.Candidates, sendersNext uint32) {
+		if l.checks.try(now, request, func(next uint32) bool { return next == sendersNext }) {
+			l.recoveries = append(l.recoveries, Nobody)
+		}
+	})
 	l.keeper.tick(now)
 	l.searches.passOn(clock)
 	l.aftermath.tick(l.term, clock, l.searches.pace())
