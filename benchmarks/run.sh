@@ -223,6 +223,15 @@ bench_pulse() {
 	done
 }
 
+# bench_slow needs root.
+bench_slow() {
+	play slow-killed failover_ms regional-storm 30s --kill-at "$KILL_AT"
+	for share in ${SHARES:-0.5 0.25 0.1}; do
+		play "slow-$share" 'failover_ms, ack_p99_ms_by_interval: [.timeline[].ack_p99_ms | round]' \
+			regional-storm 30s --kill-at "$KILL_AT" --slow "$share" --timeline "${INTERVAL:-5s}"
+	done
+}
+
 bench_growth() {
 	for nodes in ${NODES:-3 6}; do
 		rate=$((RATE * nodes / 3)) play "nodes-$nodes" failover_ms regional-storm 30s --nodes "$nodes" --stations $((600 * nodes)) --kill-at "$KILL_AT"
