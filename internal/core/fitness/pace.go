@@ -71,7 +71,7 @@ type pace struct {
 
 // judge takes the wait at one look.
 func (p *pace) judge(o *Observations, now Wait, m *meter, started bool) {
-	mean, elapsed := m.mean, min(timing.Watch+o.Held, stepAfter/3+1)
+	elapsed := min(timing.Watch+o.Held, stepAfter/3+1)
 	if p.onTrial = max(0, p.onTrial-elapsed); p.onTrial == 0 && p.Steps <= p.failedAt {
 		p.probation = 0
 	}
@@ -85,33 +85,43 @@ func (p *pace) judge(o *Observations, now Wait, m *meter, started bool) {
 	}
 	usual, known := p.usualWait(o, cause, math.MaxInt64)
 	limit := max(timing.Late, lateFactor*usual.Longest())
-	// A node that starts has its log to replay, which says nothing of its pace.
-	if known && now.Longest() > limit && (started && usual.CPU < roomUnder || cause != api.Resource_RESOURCE_CPU) {
-		p.late, p.troubled, p.well = p.late+elapsed, p.troubled+elapsed, max(0, p.well-leastProbation*elapsed/stepAfter)
-		if p.late < stepAfter {
-			return
-		}
-		// When the whole network slows down, the peers' good news is still on its way. It counts only if it was sent after the trouble began.
-		if usual, known = p.usualWait(o, cause, p.troubled-3*timing.Watch); known && now.Longest() > lateFactor*usual.Longest() {
-			p.stepDown(o, cause, mean.Longest(), m.held >= timing.Late || now.Disk >= timing.Queue)
+	// lateness is over 1 for a late look. A node that starts has its log to replay, which says nothing of its pace.
+	var lateness float64
+	if known && (cause != api.Resource_RESOURCE_CPU || started && usual.CPU < roomUnder) {
+		lateness = float64(now.Longest()) / float64(limit)
+	}
+	if p.troubled += elapsed; lateness > 1 {
+		p.late, p.well = p.late+elapsed, max(0, p.well-leastProbation*elapsed/stepAfter)
+		if p.late >= stepAfter && p.stillLate(o, now) {
+			p.stepDown(o, cause, m.mean.Longest(), m.held >= timing.Late || now.Disk >= timing.Queue)
 		}
 		return
 	}
-	if p.late, p.troubled = max(0, p.late-elapsed), p.troubled+elapsed; p.late == 0 && mean.Longest() <= limit {
+	// A full node's wait swings round the limit, so a look that is nearly late makes up for little.
+	if p.late = max(0, p.late-time.Duration((1-lateness)*float64(elapsed))); p.late == 0 && m.mean.Longest() <= limit {
 		p.troubled, p.atStep = 0, 0
 	}
-	// The wait for a core stays short until the cores are nearly full, so only one as short as the peers' shows room for more.
-	// A follower that has fallen behind has its queue at the leader.
-	room := mean.CPU <= usual.CPU+timing.Late/16 && !slices.ContainsFunc(o.Replicas, func(r Replica) bool { return !r.Current && !r.Leaderless })
-	well := 2*now.Longest() <= limit && (room || p.Cause != api.Resource_RESOURCE_CPU)
-	if p.Steps > 0 && well && len(o.Alive) > 0 {
-		if p.well += elapsed; usual.CPU > timing.Late && mean.CPU < roomUnder { // the peers need it as much as it needed them
+	if p.Steps > 0 && 2*now.Longest() <= limit && p.hasRoom(o, m.mean, usual) {
+		if p.well += elapsed; usual.CPU > timing.Late && m.mean.CPU < roomUnder { // the peers need it as much as it needed them
 			p.well += (leastProbation - stepAfter) * elapsed / stepAfter
 		}
 		p.takeBack(o)
 	} else if p.well > 0 {
 		p.well = max(0, p.well-elapsed)
 	}
+}
+
+// stillLate goes only by news that was sent after the trouble began. When the whole network slows down, the peers' good news is still on its way.
+func (p *pace) stillLate(o *Observations, now Wait) bool {
+	usual, known := p.usualWait(o, now.cause(), p.troubled-3*timing.Watch)
+	return known && now.Longest() > lateFactor*usual.Longest()
+}
+
+// hasRoom is strict with the CPU. The wait for a core stays short until the cores are nearly
+// full, so only one as short as the peers' shows room. And a follower that has fallen behind has its queue at the leader.
+func (p *pace) hasRoom(o *Observations, mean, usual Wait) bool {
+	behind := slices.ContainsFunc(o.Replicas, func(r Replica) bool { return !r.Current && !r.Leaderless })
+	return len(o.Alive) > 0 && (p.Cause != api.Resource_RESOURCE_CPU || mean.CPU <= usual.CPU+roomUnder/4 && !behind)
 }
 
 // usualWait returns a wait that most of the peers are within, if they could take this node's work.

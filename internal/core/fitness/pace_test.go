@@ -137,6 +137,16 @@ func TestAGoodLookDoesNotEndATrouble(t *testing.T) {
 	}
 }
 
+func TestANodeWhoseWaitSwingsRoundTheLimitIsLate(t *testing.T) {
+	c := newCluster()
+	c.queue(func(node int) time.Duration {
+		return time.Duration(1-min(node, 1)) * (timing.Late*3/4 + c.now%(2*timing.Watch))
+	})
+	if c.run(3 * time.Second); c.relief(0).Steps == 0 {
+		t.Error("it has given up nothing")
+	}
+}
+
 func TestANodeKeepsWhatItCanCarryAndTriesMoreLessAndLessOften(t *testing.T) {
 	for steps := uint32(1); steps <= allSteps; steps++ {
 		c, right := newCluster(), 0
