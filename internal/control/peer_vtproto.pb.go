@@ -798,6 +798,13 @@ func (m *Beacon) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.HeldUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldUs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.FindsLate) > 0 {
 		var pksize2 int
 		for _, num := range m.FindsLate {
@@ -2172,6 +2179,9 @@ func (m *Beacon) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.HeldUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldUs))
 	}
 	if m.IndexReady {
 		n += 3
@@ -4888,6 +4898,25 @@ func (m *Beacon) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field FindsLate", wireType)
+			}
+		case 54:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldUs", wireType)
+			}
+			m.HeldUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 60:
 			if wireType != 0 {

@@ -1,6 +1,7 @@
 package fitness
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -46,7 +47,7 @@ const (
 	// A node is late while its wait is over timing.Late, and lateFactor times that of most peers. So nothing moves when all are busy.
 	lateFactor = 4
 	// In an overload, the queue gathers at whichever node is a little slower, and the others' stay short on full cores.
-	// So work that is short of CPU moves only to nodes whose own hardly waits.
+	// So work that is short of CPU moves only to nodes whose own hardly waits, unless the processor itself is slow.
 	roomUnder = timing.Late / lateFactor
 	// It gives up more for each stepAfter by which its late looks outweigh the others. No look
 	// counts for over a third of that, so one pause of any length moves nothing.
@@ -85,14 +86,14 @@ func (p *pace) judge(o *Observations, now Wait, m *meter, started bool) {
 	}
 	usual, known := p.usualWait(o, cause, math.MaxInt64)
 	limit := max(timing.Late, lateFactor*usual.Longest())
-	// lateness is over 1 for a late look. A node that starts has its log to replay, which says nothing of its pace.
 	var lateness float64
-	if known && (cause != api.Resource_RESOURCE_CPU || started && usual.CPU < roomUnder) {
-		lateness = float64(now.Longest()) / float64(limit)
+	// A node that starts has its log to replay, which says nothing of its pace.
+	if known && (started || cause != api.Resource_RESOURCE_CPU) {
+		lateness = latenessOf(now, m.mean, usual)
 	}
 	if p.troubled += elapsed; lateness > 1 {
 		p.late, p.well = p.late+elapsed, max(0, p.well-leastProbation*elapsed/stepAfter)
-		if p.late >= stepAfter && p.stillLate(o, now) {
+		if p.late >= stepAfter && p.stillLate(o, now, m.mean) {
 			p.stepDown(o, cause, m.mean.Longest(), m.held >= timing.Late || now.Disk >= timing.Queue)
 		}
 		return
@@ -111,10 +112,23 @@ func (p *pace) judge(o *Observations, now Wait, m *meter, started bool) {
 	}
 }
 
+// latenessOf is over 1 for a late look.
+func latenessOf(now, mean, usual Wait) float64 {
+	limit := max(timing.Late, lateFactor*usual.Longest())
+	switch {
+	case now.cause() != api.Resource_RESOURCE_CPU:
+	case mean.Held > max(roomUnder, lateFactor*usual.Held): // however busy the peers are, they are quicker
+		limit = timing.Late
+	case usual.CPU >= roomUnder:
+		return 0
+	}
+	return float64(now.Longest()) / float64(limit)
+}
+
 // stillLate goes only by news that was sent after the trouble began. When the whole network slows down, the peers' good news is still on its way.
-func (p *pace) stillLate(o *Observations, now Wait) bool {
+func (p *pace) stillLate(o *Observations, now, mean Wait) bool {
 	usual, known := p.usualWait(o, now.cause(), p.troubled-3*timing.Watch)
-	return known && now.Longest() > lateFactor*usual.Longest()
+	return known && latenessOf(now, mean, usual) > 1
 }
 
 // hasRoom is strict with the CPU. The wait for a core stays short until the cores are nearly
@@ -142,11 +156,12 @@ func (p *pace) usualWait(o *Observations, cause api.Resource, longestTrip time.D
 		most = max(len(o.Alive)/2, 1)
 	}
 	within := func(part func(Wait) time.Duration) time.Duration {
-		slices.SortFunc(waits, func(a, b Wait) int { return int(part(a) - part(b)) })
+		slices.SortFunc(waits, func(a, b Wait) int { return cmp.Compare(part(a), part(b)) })
 		return part(waits[min(most, len(waits)-1)])
 	}
 	return Wait{
-		within(func(w Wait) time.Duration { return w.CPU }), within(func(w Wait) time.Duration { return w.Disk }), within(func(w Wait) time.Duration { return w.Link }),
+		CPU: within(func(w Wait) time.Duration { return w.CPU }), Disk: within(func(w Wait) time.Duration { return w.Disk }),
+		Link: within(func(w Wait) time.Duration { return w.Link }), Held: within(func(w Wait) time.Duration { return w.Held }),
 	}, most < len(waits)
 }
 

@@ -147,6 +147,21 @@ func TestANodeWhoseWaitSwingsRoundTheLimitIsLate(t *testing.T) {
 	}
 }
 
+func TestASlowProcessorGivesUpWorkThoughItsPeersAreFull(t *testing.T) {
+	for held, moves := range map[time.Duration]bool{130 * ms: true, 40 * ms: false} {
+		c := newCluster()
+		c.strain = func(node int, o *Observations) bool {
+			if o.Held, o.Queued = 12*ms, 200*ms; node == 0 {
+				o.Held, o.Queued = held, 600*ms
+			}
+			return true
+		}
+		if c.run(5 * time.Second); c.moved() != moves || c.last[0].Shed != moves {
+			t.Errorf("held up for %v at each look, it has %+v", held, c.relief(0))
+		}
+	}
+}
+
 func TestANodeKeepsWhatItCanCarryAndTriesMoreLessAndLessOften(t *testing.T) {
 	for steps := uint32(1); steps <= allSteps; steps++ {
 		c, right := newCluster(), 0

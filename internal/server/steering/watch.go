@@ -97,7 +97,7 @@ func (w *Watcher) Run(ctx context.Context) {
 func (w *Watcher) sendBeacon() {
 	w.beacon.Leads = w.Router.Claims()
 	news := proto.CloneOf(&w.beacon)
-	news.Stations, news.FsyncUs, news.RoundTripUs, news.CpuWaitUs, news.MostReplicas = 0, 0, 0, nil, 0
+	news.Stations, news.FsyncUs, news.RoundTripUs, news.CpuWaitUs, news.HeldUs, news.MostReplicas = 0, 0, 0, nil, 0, 0
 	news.LoadPercent, news.BacklogAffordedMs, news.BacklogPackMs = 0, nil, nil
 	w.Mesh.Broadcast(mesh.Beacon, control.Encode(&w.beacon), !proto.Equal(news, w.told))
 	w.Mesh.Flush()
