@@ -23,6 +23,7 @@ var (
 	outageLasts    = flag.Duration("outage", time.Minute, "how long BenchmarkOutage keeps the network server deaf")
 	outageInterval = flag.Duration("outage-interval", 15*time.Minute, "how often its meters send")
 	outageRate     = flag.Int("outage-rate", 45, "its readings a second")
+	outageUplinks  = flag.Bool("outage-uplinks", false, "whether its cluster is out of reach too, as when the gateways lose their uplinks")
 	outageProgram  = flag.String("outage-program", "", "another release's reweave, for its agents and its forwarder")
 )
 
@@ -30,6 +31,7 @@ var (
 type outage struct {
 	lasts, interval time.Duration
 	rate            int
+	uplinks         bool   // the nodes are frozen meanwhile
 	unregistered    int    // one meter in so many, if not 0
 	program         string // for the agents and the forwarder, if not this release
 }
@@ -74,6 +76,13 @@ func (o outage) play(t testing.TB) (a aftermath) {
 	for n := range all {
 		time.Sleep(time.Until(began.Add(time.Duration(n) * time.Second / time.Duration(o.rate))))
 		server.SetDeaf(n >= warm && n < back)
+		for _, node := range c.nodes {
+			if o.uplinks && n == warm {
+				check(node.Pause())
+			} else if o.uplinks && n == back {
+				check(node.Resume())
+			}
+		}
 		data := plain.AppendFrame(nil, &sim.Transmission{Meter: uint32(n % meters), FCnt: uint32(1 + n/meters)})
 		for i, g := range gateways {
 			if i == n%meters%len(gateways) || random.IntN(5) < 3 {
@@ -87,10 +96,11 @@ func (o outage) play(t testing.TB) (a aftermath) {
 	}
 
 	used, listed := map[int]bool{}, map[int]bool{}
-	for _, u := range semtechtest.Used(server.Record().Uplinks) {
+	meterOf := func(u semtechtest.Uplink) uint32 { return u.Tmst % uint32(meters) }
+	for _, u := range semtechtest.Used(server.Record().Uplinks, meterOf) {
 		used[int(u.Tmst)] = true
 	}
-	a.crowdedOut = len(used) - len(semtechtest.Used(semtechtest.Uncrowded(server.Record().Uplinks)))
+	a.crowdedOut = len(used) - len(semtechtest.Used(semtechtest.Uncrowded(server.Record().Uplinks), meterOf))
 	for _, r := range c.inDoubt("network-server") {
 		listed[int(r.Receptions[0].Report.Tmst)] = true
 	}
@@ -119,7 +129,7 @@ func TestTheNetworkServerUsesEveryReadingOfAnOutage(t *testing.T) {
 
 // BenchmarkOutage runs in real time. Give it -benchtime 1x.
 func BenchmarkOutage(b *testing.B) {
-	a := outage{lasts: *outageLasts, interval: *outageInterval, rate: *outageRate, program: *outageProgram}.play(b)
+	a := outage{lasts: *outageLasts, interval: *outageInterval, rate: *outageRate, uplinks: *outageUplinks, program: *outageProgram}.play(b)
 	b.ReportMetric(outageLasts.Seconds()*float64(*outageRate), "readings-in-outage")
 	b.ReportMetric(float64(a.sent-a.used), "lacking")
 	b.ReportMetric(float64(a.crowdedOut), "crowded-out")

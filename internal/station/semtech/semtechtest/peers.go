@@ -163,15 +163,16 @@ type Record struct {
 }
 
 // Used returns the data uplinks that a server would pass on to its applications. It has acknowledged the others too:
-// ChirpStack and The Things Stack both drop a frame unless its counter is above its meter's latest.
-func Used(uplinks []Uplink) (used []Uplink) {
+// ChirpStack and The Things Stack both drop a frame unless its counter is above its meter's latest. They tell
+// meters at one address apart by their keys, for which meterOf stands.
+func Used(uplinks []Uplink, meterOf func(Uplink) uint32) (used []Uplink) {
 	next := map[uint32]uint32{}
 	for _, u := range uplinks {
 		if u.Stat != 1 || len(u.Data) < 12 {
 			continue
 		}
-		if addr, fcnt := binary.LittleEndian.Uint32(u.Data[1:]), uint32(binary.LittleEndian.Uint16(u.Data[6:])); fcnt >= next[addr] {
-			next[addr], used = fcnt+1, append(used, u)
+		if meter, fcnt := meterOf(u), uint32(binary.LittleEndian.Uint16(u.Data[6:])); fcnt >= next[meter] {
+			next[meter], used = fcnt+1, append(used, u)
 		}
 	}
 	return used
