@@ -29,6 +29,8 @@ type resender struct {
 
 	mu      sync.Mutex
 	waiting int
+	held    []*resent // from the pusher. While there are any, release is due
+	closed  bool
 	latest  map[frame.DevAddr]*resent // of each meter
 }
 
@@ -52,7 +54,7 @@ func (r *resender) offer(gateway uint64, rxpk string) {
 
 // push takes a frame whether or not there is room. One that is stored elsewhere is not lost at close.
 func (r *resender) push(gateway uint64, rxpk string, stored bool) *resent {
-	f := &resent{by: r, rxpk: rxpk, stored: stored}
+	f := &resent{by: r, gateway: gateway, rxpk: rxpk, stored: stored}
 	r.counts.bytes.Add(int64(len(rxpk)))
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -65,14 +67,34 @@ func (r *resender) push(gateway uint64, rxpk string, stored bool) *resent {
 	if sender, known := semtech.SenderOf(rxpk); known {
 		f.ahead, r.latest[sender] = r.latest[sender], f
 	}
-	r.pusher.Push(gateway, semtech.Backlog, f)
+	if r.held = append(r.held, f); len(r.held) == 1 {
+		time.AfterFunc(0, r.release)
+	}
 	return f
+}
+
+// release waits for a sign of life, lest a server whose answers are being lost get each frame again and again.
+func (r *resender) release() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case r.closed:
+	case !r.pusher.AnsweredSince(time.Now().Add(-r.pusher.Patience())):
+		r.pusher.Probe()
+		time.AfterFunc(tick, r.release)
+	default:
+		for _, f := range r.held {
+			r.pusher.Push(f.gateway, semtech.Backlog, f)
+		}
+		r.held = nil
+	}
 }
 
 func (r *resender) close() {
 	r.pusher.Close()
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.closed = true
 	r.counts.turnedAway.Add(uint64(r.waiting))
 }
 
@@ -80,6 +102,7 @@ func (r *resender) close() {
 // has overtaken, so each waits until the server has handled its meter's last.
 type resent struct {
 	by        *resender
+	gateway   uint64
 	rxpk      string
 	stored    bool
 	ahead     *resent // the pusher's goroutine owns it
@@ -93,12 +116,7 @@ func (f *resent) hasMadeWay(now time.Time) bool {
 	return at != nil && !now.Before(*at)
 }
 
-// Ready also waits for a sign of life, lest a server whose answers are being lost get each frame again and again.
 func (f *resent) Ready(now time.Time) bool {
-	if pusher := f.by.pusher; !pusher.AnsweredSince(now.Add(-pusher.Patience())) {
-		pusher.Probe()
-		return false
-	}
 	if f.ahead != nil && f.ahead.hasMadeWay(now) {
 		f.ahead = nil
 	}
