@@ -62,7 +62,7 @@ func (r *rig) startCrowd(size int) (awaitConnected func()) {
 	var questions []io.Writer
 	var answers []io.Reader
 	for first := 0; first < size; first += mostInACrowd {
-		part := exec.CommandContext(r.ctx, os.Args[0])
+		part := exec.CommandContext(r.ctx, "nice", "-n", "19", os.Args[0]) // real stations take no CPU from the nodes
 		part.Env = append(os.Environ(), fmt.Sprintf("%s=%d %d %q %s", crowdVariable, min(size-first, mostInACrowd), 100_000+first, r.dir.Authority(), strings.Join(r.addresses(), ",")))
 		part.Stderr = os.Stderr
 		in, err := part.StdinPipe()

@@ -53,8 +53,8 @@ type Decision struct {
 	Level Level
 	// Limit is the reports in flight at which live ones begin to be refused, and BacklogLimit that at which backlog is.
 	Limit, BacklogLimit int
-	// Allowed is how long reports may wait for their shards.
-	Allowed time.Duration
+	// Allowed is how long reports may wait for their shards, and Granted how much of its pace a shard's Credit is.
+	Allowed, Granted time.Duration
 	// Load is 1 when the node has no room for more backlog.
 	Load float64
 	// ShortOfCPU is true from Defer on, and before that if the cores are full. Putting off the packing of feeds can then spare reports a queue.
@@ -186,6 +186,11 @@ func (c Controller) Next(s Signals) (Controller, Decision) {
 
 	d := Decision{Level: min(Level(c.pressure), Refuse), Limit: int(min(limit, highestLimit)), BacklogLimit: int(min(usual, highestLimit) / 2)}
 	d.Allowed, d.ShortOfCPU, d.Load = allowed, d.Level >= Defer || c.full, c.load(s, queued)
+	// While all shards are late, the limit and the lots must refuse first, since a credit would part a transmission's copies.
+	d.Granted = time.Duration(headroom * float64(allowed))
+	if refusing {
+		d.Granted = max(d.Granted, timing.Store)
+	}
 	if s.LotsClosed || refusing && c.spent > burstFor*3/4 { // a passing peak closes no lot
 		d.CloseLots = c.lotsToClose(usual)
 	}

@@ -54,7 +54,7 @@ func (c *Credit[Station]) Pulse(now, wait time.Duration, d *Decision, shards int
 			delete(c.taken, station)
 		}
 	}
-	c.limit = max(int(c.pace*headroom*d.Allowed.Seconds()), lowestLimit/shards)
+	c.limit = max(int(c.pace*d.Granted.Seconds()), lowestLimit/shards)
 	c.at, c.stored, c.refused = now, 0, false
 }
 

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/vfs"
@@ -45,7 +46,9 @@ type Config struct {
 	Busy func() bool
 	// Starting, if set, reports whether it needs its CPU to start its shards. The first fit, which takes seconds, then waits.
 	Starting func() bool
-	Logger   *slog.Logger
+	// Spare, if set, paces the fits once there are models. A backlog makes them stale, just when it needs the CPU itself.
+	Spare  *admit.Spare
+	Logger *slog.Logger
 }
 
 // Historian is safe for concurrent use.
@@ -164,11 +167,15 @@ func (h *Historian) rest() time.Duration {
 
 // fit renews the models, and sizes the index.
 func (h *Historian) fit(ctx context.Context) {
-	for loop.Sleep(ctx, h.cfg.Process, fitEvery) {
+	for worked := time.Duration(0); h.repay(ctx, worked) && loop.Sleep(ctx, h.cfg.Process, fitEvery); {
 		if h.cfg.Starting != nil && h.cfg.Starting() {
 			continue
 		}
+		began := h.cfg.Process.Now()
 		refill := h.Models.Fit()
+		if worked = 0; h.Predicts() {
+			worked = h.cfg.Process.Now() - began
+		}
 		if refill {
 			h.predicts.Store(true)
 		}
@@ -188,6 +195,18 @@ func (h *Historian) fit(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// repay books a fit piece by piece, so that no other work waits for all of it. It reports whether ctx lives.
+func (h *Historian) repay(ctx context.Context, worked time.Duration) bool {
+	for ; worked > 0 && h.cfg.Spare != nil; worked -= studyEvery {
+		for ticket := h.cfg.Spare.Book(min(worked, studyEvery)); !h.cfg.Spare.Due(ticket); {
+			if !loop.Sleep(ctx, h.cfg.Process, studyEvery) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // indexSize returns how many traces to make room for. Each new size means a
