@@ -191,7 +191,7 @@ type Meter struct {
 	// With handover: an earlier one had a counter that was over 128 too high, so open those from next_fcnt on, unless a reading has borne it out.
 	// Without this, a second handover opens nothing, since its list may be the older one.
 	Reopen bool `protobuf:"varint,213,opt,name=reopen,proto3" json:"reopen,omitempty"`
-	// The version of the frame to expect of it until it is heard: 1 or 2. Both are read in any case. If 0,
+	// The version of the frame to expect of it until it is heard: 1, 2 or 3. All are read in any case. If 0,
 	// the meter keeps its own, and a new one has 1.
 	FrameVersion uint32 `protobuf:"varint,71,opt,name=frame_version,json=frameVersion,proto3" json:"frame_version,omitempty"`
 	// The operator's own name for the meter, such as its serial number: one line of up to 64 bytes. It stays until the
@@ -201,7 +201,7 @@ type Meter struct {
 	KeepProfile bool `protobuf:"varint,201,opt,name=keep_profile,json=keepProfile,proto3" json:"keep_profile,omitempty"`
 	// The operator does not hold the AppSKey, so app_s_key is empty, and readings are delivered as ciphertext.
 	NoAppSKey bool `protobuf:"varint,202,opt,name=no_app_s_key,json=noAppSKey,proto3" json:"no_app_s_key,omitempty"`
-	// With no_app_s_key: that key's fingerprint, as in a Reading. Without it, no frame of version 2 is delivered.
+	// With no_app_s_key: that key's fingerprint, as in a Reading. Without it, no frame of version 2 or 3 is delivered.
 	AppSKeyFingerprint []byte `protobuf:"bytes,203,opt,name=app_s_key_fingerprint,json=appSKeyFingerprint,proto3" json:"app_s_key_fingerprint,omitempty"`
 	// With no_app_s_key: a live session that is not suspended keeps the key or the fingerprint that it has.
 	KeepAppSKey bool `protobuf:"varint,210,opt,name=keep_app_s_key,json=keepAppSKey,proto3" json:"keep_app_s_key,omitempty"`

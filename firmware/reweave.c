@@ -230,17 +230,44 @@ static void compact(struct reweave_frame *out, const struct reweave_session *s, 
  *
  *     counter 8 | prefix 7 | checksum 24 | chunk checks 4
  *
- * A frame bit's column says which equations it is in. */
+ * A full frame has eight more for each of its residues. A frame bit's column
+ * says which equations it is in. */
 
 enum {
     LEAN_CHECKSUM_BITS = 24,
     CHECKSUM_EQUATIONS_AT = COUNTER_BITS + PREFIX_BITS,
     CHUNK_EQUATIONS_AT = CHECKSUM_EQUATIONS_AT + LEAN_CHECKSUM_BITS,
-    EQUATIONS = CHUNK_EQUATIONS_AT + LEAN_CHUNKS,
+    LEAN_EQUATIONS = CHUNK_EQUATIONS_AT + LEAN_CHUNKS,
+    MAX_RESIDUES = 5, /* a control byte and four check bytes */
+    MAX_EQUATIONS = LEAN_EQUATIONS + 8 * MAX_RESIDUES,
+    SET_BYTES = (MAX_EQUATIONS + 7) / 8,
     SLOTS = 92,
-    FIRST_SLOT_NIBBLE = 7,
-    FULL_END_SLOTS = 16
+    FIRST_SLOT_NIBBLE = 7
 };
+
+/* A bit for each equation, or for each parity bit. */
+struct set {
+    uint8_t bytes[SET_BYTES];
+};
+
+static void add_if(struct set *sum, const struct set *more, unsigned condition)
+{
+    for (size_t i = 0; i < SET_BYTES && condition; i++)
+        sum->bytes[i] ^= more->bytes[i];
+}
+
+static void flip_if(uint8_t *bytes, size_t at, unsigned condition)
+{
+    bytes[at / 8] ^= (uint8_t)(condition << at % 8);
+}
+
+/* The residues' equations follow lean's. */
+static void make_set(struct set *set, uint64_t lean, uint64_t residues)
+{
+    put_le(set->bytes, (uint32_t)lean, 4);
+    put_le(set->bytes + 4, (uint32_t)((lean | residues << LEAN_EQUATIONS) >> 32), 4);
+    put_le(set->bytes + 8, (uint32_t)(residues >> (64 - LEAN_EQUATIONS)), SET_BYTES - 8);
+}
 
 /* Gives the columns of a lean frame, from its last bit to its first. In that
  * order, what a bit adds to a CRC is a register of 1 that shifts once a bit. */
@@ -282,63 +309,77 @@ static uint64_t next_column(struct columns *c, size_t at)
     return column | crc_equations(0, c->fold);
 }
 
-/* Returns the nibble of slot t, if so many slots lie side by side at each end. */
-static size_t slot_nibble(size_t t, size_t len, size_t at_each_end)
-{
-    const size_t first = FIRST_SLOT_NIBBLE + at_each_end / 4, end = 2 * len - 1 - at_each_end / 4;
-    const size_t between = SLOTS - 2 * at_each_end;
+/* Spread, version 2 of full and version 3 of full each place the slots in their own way. */
+enum placing { EVEN, AT_THE_ENDS, EARLY };
 
-    if (t < at_each_end)
-        return FIRST_SLOT_NIBBLE + t / 4;
-    t -= at_each_end;
-    if (t >= between)
-        return end + (t - between) / 4;
-    return first + (size_t)((uint32_t)(2 * t + 1) * (end - first) / (2 * between));
+/* Returns the nibble of slot t of count, which lie evenly from one nibble up to another. */
+static size_t evenly(size_t t, size_t count, size_t first, size_t end)
+{
+    return first + (size_t)((uint32_t)(2 * t + 1) * (end > first ? end - first : 0) / (2 * count));
 }
 
-/* Returns the slots in a nibble, as four bits. *left counts down the slots, so
- * nibbles must come from the last to the first. */
-static unsigned slots_in(size_t nibble, size_t len, size_t at_each_end, size_t *left)
+static size_t slot_nibble(size_t t, size_t len, enum placing placing)
 {
-    unsigned slots = nibble == 2 * len - 1 ? 0x7 : 0; /* the prefix's top three bits */
+    const size_t last = 2 * len - 1, even = evenly(t, SLOTS, FIRST_SLOT_NIBBLE, last);
+    size_t nibble = FIRST_SLOT_NIBBLE + t / 4;
 
-    for (; *left > 0; --*left) {
-        const size_t t = *left - 1;
-        if (slot_nibble(t, len, at_each_end) != nibble)
-            break;
-        slots |= 1u << t % 4;
+    if (placing == AT_THE_ENDS)
+        return t < 16 ? nibble : t < 76 ? evenly(t - 16, 60, 11, last - 4) : last - 4 + (t - 76) / 4;
+    if (t >= 36)
+        nibble = t < 56 ? 16 + (t - 36) * 4 / 5 : evenly(t - 56, SLOTS - 56, 32, last);
+    return placing == EARLY && nibble < even ? nibble : even;
+}
+
+/* Finds the slots of a frame, from its last bit to its first. */
+struct slots {
+    enum placing placing;
+    size_t left;
+    unsigned in_nibble;
+};
+
+static unsigned is_slot(struct slots *s, size_t at, size_t len)
+{
+    if (at % 4 == 3) {
+        s->in_nibble = at / 4 == 2 * len - 1 ? 0x7 : 0; /* the prefix's top three bits */
+        for (; s->left > 0 && slot_nibble(s->left - 1, len, s->placing) == at / 4; s->left--)
+            s->in_nibble |= 1u << (s->left - 1) % 4;
     }
-    return slots;
+    return s->in_nibble >> at % 4 & 1u;
 }
 
 /* Inverts, in place, the matrix of the parity bits' columns as they are found.
  * Each equation starts with a parity bit of its own that is not in the frame. */
 struct solver {
-    uint64_t flips[EQUATIONS]; /* the parity bits that change one equation and no other */
-    uint64_t open;             /* those that are still not in the frame */
-    uint16_t at[EQUATIONS];    /* where the others are */
+    size_t equations;
+    struct set flips[MAX_EQUATIONS]; /* the parity bits that change one equation and no other */
+    uint16_t at[MAX_EQUATIONS];      /* where each is, or 0 if it is still not in the frame */
 };
 
-static uint64_t solve(const struct solver *s, uint64_t equations)
+static void begin_solving(struct solver *s, size_t equations)
 {
-    uint64_t flips = 0;
+    memset(s, 0, sizeof *s);
+    for (s->equations = equations; equations-- > 0;)
+        flip_if(s->flips[equations].bytes, equations, 1);
+}
 
-    for (size_t i = 0; i < EQUATIONS; i++, equations >>= 1)
-        flips ^= s->flips[i] & (0u - (equations & 1u));
-    return flips;
+static void solve(struct set *flips, const struct solver *s, const struct set *equations)
+{
+    memset(flips, 0, sizeof *flips);
+    for (size_t i = 0; i < s->equations; i++)
+        add_if(flips, &s->flips[i], bit(equations->bytes, i));
 }
 
 /* Makes a slot a parity bit, if its column is independent of those so far. */
-static bool take_as_parity(struct solver *s, uint64_t column, size_t at)
+static bool take_as_parity(struct solver *s, const struct set *column, size_t at)
 {
-    const uint64_t same = solve(s, column); /* these bits together do what the slot does */
-    uint64_t replaced = 1;
+    struct set same; /* these bits together do what the slot does */
 
-    for (size_t i = 0; i < EQUATIONS; i++, replaced <<= 1) {
-        if (same & s->open & replaced) {
-            for (size_t j = 0; j < EQUATIONS; j++)
-                s->flips[j] ^= s->flips[j] & replaced ? same ^ replaced : 0;
-            s->open ^= replaced;
+    solve(&same, s, column);
+    for (size_t i = 0; i < s->equations; i++) {
+        if (s->at[i] == 0 && bit(same.bytes, i)) {
+            flip_if(same.bytes, i, 1);
+            for (size_t j = 0; j < s->equations; j++)
+                add_if(&s->flips[j], &same, bit(s->flips[j].bytes, i));
             s->at[i] = (uint16_t)at;
             return true;
         }
@@ -346,56 +387,125 @@ static bool take_as_parity(struct solver *s, uint64_t column, size_t at)
     return false;
 }
 
-/* Makes a frame of len bytes from the cargo at the start of out. It goes from the last
- * bit to the first, so no bit is written before it is read. */
-static void spread(struct reweave_frame *out, uint32_t addr, uint32_t fcnt, size_t len, size_t at_each_end,
-                   const uint8_t mac[BLOCK])
-{
-    struct columns columns = {len, LEAN_CHUNKS, 0, 1, 1};
-    struct solver solver;
-    size_t slots_left = SLOTS, tag_left = TAG_BITS, cargo_left = 8 * (len - LEAN_OVERHEAD);
-    unsigned slots = 0;
-    uint64_t wrong = (fcnt & 0xff) | addr >> NWK_ADDR_BITS << COUNTER_BITS, flips;
+/* A residue is zero just if the cargo's CRC has no feedback while it takes that byte. So the last bits of
+ * feedback serve as the residues' equations, the very last as the highest. Each input bit changes them
+ * as the next one does, a step earlier. */
+struct feedback {
+    uint32_t reg;
+    uint64_t column; /* its highest bit is the last feedback */
+};
 
-    solver.open = 0;
-    for (size_t i = 0; i < EQUATIONS; i++) {
-        solver.flips[i] = solver.open + 1;
-        solver.open |= solver.flips[i];
+static uint64_t next_feedback(struct feedback *f, size_t steps)
+{
+    for (; steps > 0; steps--) {
+        f->column = f->column >> 1 | (uint64_t)(f->reg & 1u) << 63;
+        f->reg = shift(f->reg, 0x82f63b78);
     }
+    return f->column;
+}
+
+/* The columns of the residues, from a frame's last bit to its first. The CRC takes the bits
+ * as they would lie in version 2: 32 for the NwkAddr, 56 for the tag, and then the cargo. */
+struct residue_columns {
+    struct slots slots;
+    struct feedback cargo, tag;
+    uint16_t parity_at[LEAN_EQUATIONS];
+};
+
+static void begin_residues(struct residue_columns *r, struct solver *solver, size_t len)
+{
+    const struct slots slots = {AT_THE_ENDS, SLOTS, 0};
+    const struct feedback start = {1, 0};
+    struct columns columns = {len, LEAN_CHUNKS, 0, 1, 1};
+    struct set column;
+
+    r->slots = slots;
+    begin_solving(solver, LEAN_EQUATIONS);
+    for (size_t at = 8 * len; at-- > 0;) {
+        make_set(&column, next_column(&columns, at), 0);
+        if (is_slot(&r->slots, at, len))
+            take_as_parity(solver, &column, at);
+    }
+    memcpy(r->parity_at, solver->at, sizeof r->parity_at);
+    r->slots = slots;
+    r->cargo = r->tag = start;
+    next_feedback(&r->tag, 8 * (len - LEAN_OVERHEAD) + 56 - TAG_BITS);
+}
+
+static uint64_t next_residue_column(struct residue_columns *r, size_t at, size_t len)
+{
+    const unsigned slot = is_slot(&r->slots, at, len);
+
+    for (size_t i = 0; i < LEAN_EQUATIONS && slot; i++)
+        if (r->parity_at[i] == at)
+            return 0;
+    if (at >= NWK_ADDR_BITS && !slot)
+        return next_feedback(&r->cargo, 1);
+    return next_feedback(&r->tag, at == NWK_ADDR_BITS - 1 ? 1 + 32 - NWK_ADDR_BITS : 1);
+}
+
+/* Makes a frame of len bytes from the cargo_len bytes at the start of out. The rest of the cargo's room is for
+ * residues, of which the first is control and the others are zero. It goes from the last bit to the first, so
+ * no bit is written before it is read. */
+static void spread(struct reweave_frame *out, uint32_t addr, uint32_t fcnt, size_t len, size_t cargo_len,
+                   uint8_t control, enum placing placing, const uint8_t mac[BLOCK])
+{
+    const size_t residue_bits = 8 * (len - LEAN_OVERHEAD - cargo_len);
+    struct columns columns = {len, LEAN_CHUNKS, 0, 1, 1};
+    struct slots slots = {placing, SLOTS, 0};
+    struct residue_columns residues;
+    struct solver solver;
+    struct set column, wrong, flips;
+    size_t tag_left = TAG_BITS, cargo_left = 8 * (len - LEAN_OVERHEAD);
+    uint64_t feedback = 0;
+    uint32_t reg = 0;
+
+    for (size_t i = 0; i < 8; i++, control >>= 1) {
+        reg ^= control & 1u;
+        feedback |= (reg & 1u) << i;
+        reg = shift(reg, 0x82f63b78);
+    }
+    make_set(&wrong, (fcnt & 0xff) | addr >> NWK_ADDR_BITS << COUNTER_BITS, feedback);
+    if (residue_bits > 0)
+        begin_residues(&residues, &solver, len);
+    begin_solving(&solver, LEAN_EQUATIONS + residue_bits);
 
     for (size_t at = 8 * len, byte = 0; at-- > 0;) {
-        const uint64_t column = next_column(&columns, at);
+        const unsigned slot = is_slot(&slots, at, len);
         unsigned value = 0;
 
-        if (at % 4 == 3)
-            slots = slots_in(at / 4, len, at_each_end, &slots_left);
+        feedback = residue_bits > 0 ? next_residue_column(&residues, at, len) >> (64 - residue_bits) : 0;
+        make_set(&column, next_column(&columns, at), feedback);
         if (at < NWK_ADDR_BITS) {
             value = addr >> at & 1u;
-        } else if (!(slots >> at % 4 & 1u)) {
-            value = bit(out->bytes, --cargo_left);
-        } else if (!take_as_parity(&solver, column, at)) {
+        } else if (!slot && --cargo_left < 8 * cargo_len) {
+            value = bit(out->bytes, cargo_left);
+        } else if (!take_as_parity(&solver, &column, at)) {
             tag_left--;
             value = bit(mac, tag_left < TAG_BITS / 8 * 8 ? tag_left : tag_left + 8 - TAG_BITS % 8);
         }
-        wrong ^= column & (0u - (uint64_t)value);
+        add_if(&wrong, &column, value);
         byte = byte << 1 | value;
         if (at % 8 == 0)
             out->bytes[at / 8] = (uint8_t)byte;
     }
 
     /* Every register starts at 1, which adds what a first bit of 1 would. */
-    wrong ^= crc_equations(columns.checksum, columns.fold) | (uint64_t)((1u << LEAN_CHUNKS) - 1) << CHUNK_EQUATIONS_AT;
-    flips = solve(&solver, wrong);
-    for (size_t i = 0; i < EQUATIONS; i++, flips >>= 1)
-        out->bytes[solver.at[i] / 8] |= (uint8_t)((flips & 1u) << solver.at[i] % 8);
+    make_set(&column, crc_equations(columns.checksum, columns.fold) | (uint64_t)((1u << LEAN_CHUNKS) - 1) << CHUNK_EQUATIONS_AT,
+             feedback);
+    add_if(&wrong, &column, 1);
+    solve(&flips, &solver, &wrong);
+    for (size_t i = 0; i < solver.equations; i++)
+        flip_if(out->bytes, solver.at[i], bit(flips.bytes, i));
     out->len = len;
 }
 
 /* A full frame's cargo takes the place of the reading:
  *
- *     usual     encrypted reading | check bytes
- *     explicit  encrypted payload | port | FOpts | control | check bytes
- */
+ *     usual     encrypted reading
+ *     explicit  encrypted payload | port | FOpts
+ *
+ * An explicit frame has a residue for its control byte, and any frame one for each byte that is left in its last block. */
 
 enum { CONTROL_CONFIRMED = 0x10, CONTROL_MASK = 0x6f };
 
@@ -412,22 +522,14 @@ static size_t block_end(size_t len, size_t sf)
     return end / 2;
 }
 
-static uint32_t cargo_crc(uint32_t reg, const uint8_t *bytes, size_t len)
-{
-    for (size_t i = 0; i < 8 * len; i++)
-        reg = shift(reg ^ bit(bytes, i), 0x82f63b78);
-    return reg;
-}
-
 /* Replaces the standard frame in out, of msg_len bytes without its MIC, with a full one.
  * It returns false, and leaves out as it is, if there is none of at most `most` bytes. */
 static bool full(struct reweave_frame *out, size_t msg_len, uint32_t addr, const struct reweave_uplink *u,
                  bool usual, size_t most, const uint8_t mac[BLOCK])
 {
-    uint8_t *cargo = out->bytes, start[11];
+    uint8_t *cargo = out->bytes;
     uint8_t residue = (uint8_t)((out->bytes[CTRL_AT] | (u->header.confirmed ? CONTROL_CONFIRMED : 0)) ^ CONTROL_MASK);
     size_t at = u->payload_len, len = LEAN_OVERHEAD + at + (usual ? 0 : !u->no_port + u->fopts_len + 1);
-    uint32_t crc;
 
     if (most > LEAN_OVERHEAD + MAX_READING)
         most = LEAN_OVERHEAD + MAX_READING;
@@ -444,16 +546,7 @@ static bool full(struct reweave_frame *out, size_t msg_len, uint32_t addr, const
         cargo[at++] = u->header.port;
     for (size_t i = 0; i < u->fopts_len; i++)
         cargo[at++] = u->fopts[i];
-
-    put_le(start, addr & (((uint32_t)1 << NWK_ADDR_BITS) - 1), 4);
-    memcpy(start + 4, mac, 7);
-    start[10] >>= 8 - TAG_BITS % 8;
-    crc = cargo_crc(cargo_crc(1, start, sizeof start), cargo, at);
-    for (; at < len - LEAN_OVERHEAD; at++, residue = 0) {
-        cargo[at] = (uint8_t)(crc ^ residue);
-        crc = cargo_crc(crc, cargo + at, 1);
-    }
-    spread(out, addr, u->fcnt, len, FULL_END_SLOTS, mac);
+    spread(out, addr, u->fcnt, len, at, residue, EARLY, mac);
     return true;
 }
 
@@ -513,7 +606,7 @@ static bool use_profile(struct reweave_frame *out, size_t msg_len, const struct 
 #ifndef REWEAVE_NO_SPREAD
     if (s->profile == REWEAVE_SPREAD) {
         memmove(out->bytes, out->bytes + HEADER_LEN, u->payload_len);
-        spread(out, s->addr, u->fcnt, len, 0, mac);
+        spread(out, s->addr, u->fcnt, len, u->payload_len, 0, EVEN, mac);
         return true;
     }
 #endif

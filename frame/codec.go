@@ -110,11 +110,11 @@ func (l *Layout) Match(frame []byte, s *Session, fcnt uint32) TagMatch {
 	}
 	l = l.SentBy(s)
 	var buf [MaxSize]byte
-	msg, ok := l.appendMessage(buf[:0], frame, s, fcnt)
+	msg, tag, ok := l.appendMessage(buf[:0], frame, s, fcnt)
 	if !ok {
 		return NoMatch
 	}
-	switch difference := l.tagBits.number(frame) ^ l.tag(messageMAC(s, fcnt, msg)); {
+	switch difference := tag ^ l.tag(messageMAC(s, fcnt, msg)); {
 	case uint32(difference) != 0:
 		return NoMatch
 	case difference != s.tagMask():
@@ -151,7 +151,7 @@ func (l *Layout) SentBy(s *Session) *Layout {
 	case s.Profile == Lean || s.Profile == Spread:
 		return l.code.format.layouts[s.Profile]
 	case s.Profile == Full || l.profile == Full:
-		return l.whole()
+		return l.whole().InVersion(s.Version)
 	}
 	return l
 }
@@ -168,7 +168,7 @@ func (l *Layout) Decrypt(dst, frame []byte, s *Session, fcnt uint32) Uplink {
 	case Plain:
 		u = parseMessage(frame[:len(frame)-micLen], fcnt)
 	case Full:
-		msg, ok := l.appendMessage(nil, frame, s, fcnt) // on the heap, since the FOpts point into it
+		msg, _, ok := l.appendMessage(nil, frame, s, fcnt) // on the heap, since the FOpts point into it
 		if !ok {
 			return u
 		}
@@ -189,20 +189,20 @@ func (l *Layout) AppendPHYPayload(dst, frame []byte, s *Session, fcnt uint32) []
 		return append(dst, frame...)
 	}
 	l = l.SentBy(s)
-	dst, ok := l.appendMessage(dst, frame, s, fcnt)
+	dst, tag, ok := l.appendMessage(dst, frame, s, fcnt)
 	if !ok {
 		return append(dst, frame...)
 	}
-	return binary.LittleEndian.AppendUint32(dst, uint32(l.tagBits.number(frame)))
+	return binary.LittleEndian.AppendUint32(dst, uint32(tag))
 }
 
-// appendMessage appends the standard frame that frame stands for, less its MIC.
+// appendMessage appends the standard frame that frame stands for, less its MIC, and returns the tag that it bears.
 // It reports false if the frame does not have the session's form.
-func (l *Layout) appendMessage(dst, frame []byte, s *Session, fcnt uint32) (_ []byte, ok bool) {
+func (l *Layout) appendMessage(dst, frame []byte, s *Session, fcnt uint32) (_ []byte, tag uint64, ok bool) {
 	if l.profile == Full {
 		return l.appendFullMessage(dst, frame, s, fcnt)
 	}
-	return l.AppendCipher(appendHeader(dst, s.Addr, Uplink{FCnt: fcnt, Header: s.Usual}), frame), true
+	return l.AppendCipher(appendHeader(dst, s.Addr, Uplink{FCnt: fcnt, Header: s.Usual}), frame), l.tagBits.number(frame), true
 }
 
 // tag returns the first TagBits of mac as body bits: its whole bytes, then the
@@ -224,17 +224,17 @@ func (l *Layout) encode(dst []byte, s *Session, u Uplink) []byte {
 	msg := appendMessage(buf[:0], s, u)
 	var reading bitString
 	copy(reading[:], msg[len(msg)-l.readingLen:])
-	return l.assemble(dst, s.Addr, u.FCnt, &reading, l.tag(messageMAC(s, u.FCnt, msg))^s.tagMask())
+	return l.assemble(dst, s.Addr.NwkAddr(), HeaderSyndrome(s.Addr, u.FCnt), &reading, l.tag(messageMAC(s, u.FCnt, msg))^s.tagMask())
 }
 
-// assemble appends the frame that has these fields, and computes its other bits.
-func (l *Layout) assemble(dst []byte, addr DevAddr, fcnt uint32, reading *bitString, tag uint64) []byte {
+// assemble appends the frame that has these fields and this syndrome, and computes its other bits.
+func (l *Layout) assemble(dst []byte, addr NwkAddr, syndrome Syndrome, reading *bitString, tag uint64) []byte {
 	dst = append(dst, make([]byte, l.size)...)
 	frame := dst[len(dst)-l.size:]
-	l.addr.putNumber(frame, uint64(addr.NwkAddr()))
+	l.addr.putNumber(frame, uint64(addr))
 	l.reading.scatter(frame, reading)
 	l.tagBits.putNumber(frame, tag)
-	wrong := l.Syndrome(frame).Xor(HeaderSyndrome(addr, fcnt))
+	wrong := l.Syndrome(frame).Xor(syndrome)
 	for _, p := range l.parity {
 		frame[p.frameBit/8] |= p.of.And(wrong).parity() << (p.frameBit % 8)
 	}

@@ -41,6 +41,9 @@ func (f *Format) Describe(p Profile) Description {
 	if p != Plain {
 		d.ChecksumBits, d.ChunkCheckBits = l.spec.ChecksumBits(), l.spec.ChunkCheckBits
 	}
+	if p == Full {
+		l = l.whole().InVersion(Version).signing(l.CheckBytes())
+	}
 	letters := make([]byte, len(l.fields))
 	for i, field := range l.fields {
 		letters[i] = "A.HTP"[field]

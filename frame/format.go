@@ -14,8 +14,8 @@ import (
 
 const (
 	// Version is the newest version of the frame. It is not sent. The tag of version 2
-	// proves both session keys, and that of version 1 only the network key. Nothing else differs.
-	Version = 2
+	// proves both session keys, and that of version 1 only the network key. For version 3, see EarlyVersion.
+	Version = 3
 	// DefaultReadingLen is the usual length of a reading, in bytes.
 	DefaultReadingLen = 40
 	// MaxSize is the longest frame that a LoRa radio carries.
@@ -84,7 +84,9 @@ func NewFormat(readingLen int) (*Format, error) {
 		return nil, err
 	}
 	f.layouts[Spread] = newSlotted(f.layouts[Lean], Spread, spreadSlot)
-	f.full.whole = sync.OnceValue(func() *Layout { return newSlotted(f.layouts[Lean], Full, fullSlot) })
+	f.full.whole = sync.OnceValue(func() *Layout {
+		return pairVersions(newSlotted(f.layouts[Lean], Full, fullSlot), newSlotted(f.layouts[Lean], Full, earlySlot))
+	})
 	return f, nil
 }
 

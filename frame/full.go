@@ -82,8 +82,9 @@ func FormOf(size, readingLen int) (_ Form, ok bool) {
 // are built on demand, since most formats never need one.
 type fullLayouts struct {
 	// whole takes all of the cargo for the reading.
-	whole func() *Layout
-	parts sync.Map // by cargoSplit
+	whole    func() *Layout
+	parts    sync.Map // by cargoSplit
+	signings signings
 }
 
 type cargoSplit struct{ readingLen, checkBytes int }
@@ -91,6 +92,7 @@ type cargoSplit struct{ readingLen, checkBytes int }
 // FullLayout returns the layout of full frames of some size that begin with a
 // reading of some length, and end with at least so many check bytes. It takes
 // nothing for granted of the bytes between. It returns nil if there are no such frames.
+// Like every other that is not asked for by version, the layout is that of the versions before EarlyVersion.
 func FullLayout(size, readingLen, checkBytes int) *Layout {
 	f := FormatOf(size - leanOverhead)
 	if f == nil || readingLen < 1 || checkBytes < 0 || checkBytes > MaxFill || readingLen+checkBytes > f.readingLen {
@@ -99,7 +101,10 @@ func FullLayout(size, readingLen, checkBytes int) *Layout {
 	split := cargoSplit{readingLen, checkBytes}
 	l, ok := f.full.parts.Load(split)
 	if !ok {
-		l, _ = f.full.parts.LoadOrStore(split, f.full.whole().split(split))
+		late := f.full.whole().split(split)
+		early := *late // it has the same equations
+		early.divide(f.full.whole().twin, split)
+		l, _ = f.full.parts.LoadOrStore(split, pairVersions(late, &early))
 	}
 	return l.(*Layout)
 }
@@ -111,22 +116,36 @@ func (l *Layout) CheckBytes() int { return l.spec.Overhead - l.code.spec.Overhea
 // The frame is then explicit, and the result takes no check byte for granted.
 func (l *Layout) At(sf int) *Layout {
 	if l.CheckBytes() > 0 && l.size > BlockEnd(l.readingLen+leanOverhead, sf) {
-		return FullLayout(l.size, l.readingLen, 0)
+		return l.Unchecked()
 	}
 	return l
 }
 
-// split returns the layout that tells the parts of the cargo apart.
-func (l *Layout) split(s cargoSplit) *Layout {
-	part := *l
-	part.readingLen, part.format, part.fields = s.readingLen, FormatOf(s.readingLen), slices.Clone(l.fields)
-	for i, at := range l.readingBits[8*s.readingLen:] {
-		part.fields[at] = FieldParity
-		if s.readingLen+i/8 < l.readingLen-s.checkBytes {
-			part.fields[at] = FieldHeader
+// Unchecked returns a full layout in the same version, but with no check byte taken for granted.
+func (l *Layout) Unchecked() *Layout {
+	unchecked := FullLayout(l.size, l.readingLen, 0)
+	if l.early {
+		return unchecked.twin
+	}
+	return unchecked
+}
+
+// divide gives l the fields of a whole layout, with the parts of the cargo told apart.
+func (l *Layout) divide(whole *Layout, s cargoSplit) {
+	l.readingLen, l.format, l.fields = s.readingLen, FormatOf(s.readingLen), slices.Clone(whole.fields)
+	for i, at := range whole.readingBits[8*s.readingLen:] {
+		l.fields[at] = FieldParity
+		if s.readingLen+i/8 < whole.readingLen-s.checkBytes {
+			l.fields[at] = FieldHeader
 		}
 	}
-	part.indexFields()
+	l.indexFields()
+}
+
+// split returns the layout that tells the parts of the cargo apart. l must be whole, and not early.
+func (l *Layout) split(s cargoSplit) *Layout {
+	part := *l
+	part.divide(l, s)
 	if s.checkBytes == 0 {
 		return &part
 	}
@@ -149,10 +168,10 @@ func (l *Layout) split(s cargoSplit) *Layout {
 // whole returns the full layout of l's size that takes all of the cargo for the reading.
 func (l *Layout) whole() *Layout { return l.code.format.full.whole() }
 
-// residues returns those of the cargo's last bytes, with the very last in the low byte. l must be whole.
+// residues returns those of the cargo's last bytes, with the very last in the low byte.
 func (l *Layout) residues(frame []byte) (residues uint64) {
 	var space [MaxSize]byte
-	frame = l.sized(frame)
+	l, frame = l.whole(), l.sized(frame)
 	cargo := l.reading.gather(space[:0], frame)
 	from := max(0, l.readingLen-MaxFill-1)
 	crc := newCargoCRC(l.NwkAddr(frame), l.tagBits.number(frame)).over(cargo[:from])
@@ -166,6 +185,7 @@ func (l *Layout) residues(frame []byte) (residues uint64) {
 type trailer struct {
 	control    byte // of an explicit frame
 	payloadLen int  // -1 if there is no port
+	residues   int  // the check bytes, and any control byte
 }
 
 // trailer reads a frame in some form, and reports whether it has that form. l must be whole.
@@ -175,7 +195,7 @@ func (l *Layout) trailer(frame []byte, form Form) (t trailer, ok bool) {
 	}
 	residues := l.residues(frame)
 	if form != Explicit {
-		t.payloadLen = l.readingLen - int(form)
+		t.payloadLen, t.residues = l.readingLen-int(form), int(form)
 		return t, form <= MaxFill && t.payloadLen > 0 && residues&(1<<(8*form)-1) == 0
 	}
 	if residues == 0 {
@@ -185,16 +205,16 @@ func (l *Layout) trailer(frame []byte, form Form) (t trailer, ok bool) {
 	for ; byte(residues) == 0; residues >>= 8 {
 		controlAt--
 	}
-	t.control = byte(residues) ^ controlMask
+	t.control, t.residues = byte(residues)^controlMask, l.readingLen-controlAt
 	t.payloadLen = controlAt - int(t.control&ctrlFOptsLen) - 1
 	return t, t.payloadLen >= -1
 }
 
-// appendFullMessage is appendMessage for a whole layout. It reports false if the frame does not have the session's form.
-func (l *Layout) appendFullMessage(dst, frame []byte, s *Session, fcnt uint32) (_ []byte, ok bool) {
+// appendFullMessage is appendMessage for a whole layout.
+func (l *Layout) appendFullMessage(dst, frame []byte, s *Session, fcnt uint32) (_ []byte, tag uint64, ok bool) {
 	t, ok := l.trailer(frame, s.Form)
 	if !ok {
-		return dst, false
+		return dst, 0, false
 	}
 	var space [MaxReadingLen]byte
 	cargo, u := l.AppendCipher(space[:0], frame), Uplink{FCnt: fcnt, Header: s.Usual}
@@ -206,7 +226,7 @@ func (l *Layout) appendFullMessage(dst, frame []byte, s *Session, fcnt uint32) (
 			u.Header.Port = cargo[t.payloadLen]
 		}
 	}
-	return append(appendHeader(dst, s.Addr, u), cargo[:max(0, t.payloadLen)]...), true
+	return append(appendHeader(dst, s.Addr, u), cargo[:max(0, t.payloadLen)]...), l.signing(t.residues).tagBits.number(frame), true
 }
 
 // control returns the residue of an explicit frame's control byte.
@@ -237,10 +257,17 @@ func appendFull(dst []byte, s *Session, u Uplink, size int, usual bool) []byte {
 		filled = append(filled, u.Header.Port)
 	}
 	filled = append(filled, u.FOpts...)
+	if residues := l.readingLen - len(filled); s.Version >= EarlyVersion {
+		header := HeaderSyndrome(s.Addr, u.FCnt)
+		if !usual {
+			header = header.Xor(SyndromeField(uint64(u.control()), l.spec.CheckBits()+8*(residues-1)))
+		}
+		return l.twin.signing(residues).assemble(dst, s.Addr.NwkAddr(), header, &cargo, tag)
+	}
 	crc, residue := newCargoCRC(s.Addr.NwkAddr(), tag).after(filled...), flag(!usual, u.control())
 	for i := len(filled); i < l.readingLen; i++ {
 		cargo[i] = byte(crc) ^ residue
 		crc, residue = crc.after(cargo[i]), 0
 	}
-	return l.assemble(dst, s.Addr, u.FCnt, &cargo, tag)
+	return l.assemble(dst, s.Addr.NwkAddr(), HeaderSyndrome(s.Addr, u.FCnt), &cargo, tag)
 }

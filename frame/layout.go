@@ -77,6 +77,8 @@ type Layout struct {
 
 	code   *Layout // of the profile that a station takes its frames for
 	format *Format
+	twin   *Layout // of a full layout: that of the other versions
+	early  bool
 
 	fields                 []Field // of each frame bit
 	addr, reading, tagBits selection

@@ -9,7 +9,10 @@ package frame
 // Going from the last slot to the first, a slot is a parity bit if its column
 // is independent of those of the parity bits so far. The others hold the tag.
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
+)
 
 // firstSlotNibble is the first nibble with no bit of the NwkAddr.
 const firstSlotNibble = (nwkAddrBits + 3) / 4
@@ -29,7 +32,7 @@ type parityBit struct {
 	of       Syndrome
 }
 
-// fullSlot is spreadSlot for a full frame. Its first and last slots fill four nibbles at each
+// fullSlot is spreadSlot for a full frame before EarlyVersion. Its first and last slots fill four nibbles at each
 // end. No burst hits both ends, so a long one meets fewer slots than if all were spread. More
 // at the ends would lose the readings that history predicts badly: see journal/full.md.
 func fullSlot(t, count, size int) int {
@@ -62,10 +65,16 @@ func newSlotted(lean *Layout, p Profile, slot func(t, count, size int) int) *Lay
 	for t := range slots {
 		l.fields[slot(t, slots, l.size)] = FieldTag
 	}
+	l.chooseParity()
+	return &l
+}
+
+// chooseParity takes the parity bits from the slots, all of which must have FieldTag.
+func (l *Layout) chooseParity() {
 	// open holds the equations that no parity bit settles yet.
 	var open []Syndrome
-	for _, step := range lean.steps {
-		open = append(open, SyndromeField(1, step.syndromeBit))
+	for _, bit := range slices.Concat(span(0, l.spec.CheckBits()), span(SyndromePrefixAt, PrefixBits+counterBits)) {
+		open = append(open, SyndromeField(1, bit))
 	}
 	for at := len(l.fields) - 1; at >= 0; at-- {
 		if l.fields[at] == FieldTag {
@@ -73,7 +82,6 @@ func newSlotted(lean *Layout, p Profile, slot func(t, count, size int) int) *Lay
 		}
 	}
 	l.indexFields()
-	return &l
 }
 
 // tryAsParity is one step of Gauss-Jordan elimination. If frame bit at is in an

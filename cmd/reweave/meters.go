@@ -50,7 +50,7 @@ type profileFlags struct {
 	OtherFormats string   `placeholder:"BYTES@PORT" help:"Up to three more lengths that the meter sends in its profile, such as '96@3 12@4+confirmed', or none. Without it a known meter keeps its own."`
 	Type         *string  `placeholder:"NAME" help:"A name shared by meters whose readings have one layout. Without it a known meter keeps its own."`
 	Interval     interval `placeholder:"TIME" help:"How often it sends, such as 15m, or none. Reports count the readings that are missing by this. Without it a known meter keeps its own."`
-	FrameVersion *uint32  `placeholder:"N" help:"The version of the frame to expect until the meter is heard: 1 or 2. Without it a known meter keeps its own, and a new one has 1."`
+	FrameVersion *uint32  `placeholder:"N" help:"The version of the frame to expect until the meter is heard: 1, 2 or 3. Without it a known meter keeps its own, and a new one has 1."`
 }
 
 // interval is nil unless the flag is given.
@@ -68,7 +68,7 @@ func (f *profileFlags) Validate() error {
 		return fmt.Errorf("--reading-bytes must be 1 to %d", frame.MaxReadingLen)
 	}
 	if v := f.FrameVersion; v != nil && (*v < 1 || *v > frame.Version) {
-		return errors.New("--frame-version must be 1 or 2")
+		return errors.New("--frame-version must be 1, 2 or 3")
 	}
 	return nil
 }

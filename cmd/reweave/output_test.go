@@ -33,7 +33,7 @@ func TestAnErrorNamesTheOneFlagThatWasWrong(t *testing.T) {
 	const serve, add, sync = "serve --credential main.go --data d ", "meters add 70b3d57ed0000001 26000001 ", "sync chirpstack https://localhost 52f14cd4-c6f1-4fbd-8f87-4025e1d49242 --once "
 	for command, flags := range map[string][]string{
 		serve: {"--station-rate=0", "--history=1s", "--dead-after=1ms", "--keep-vote=1s", "--pulse=1s", "--silence-after=1s"},
-		add:   {"--fport=2", "--confirmed", "--adr", "--other-formats=9@3", "--reading-bytes=0", "--frame-version=3", "--interval=15"},
+		add:   {"--fport=2", "--confirmed", "--adr", "--other-formats=9@3", "--reading-bytes=0", "--frame-version=4", "--interval=15"},
 		sync:  {"--rate=0", "--every=0s"},
 	} {
 		for _, flag := range flags {

@@ -23,7 +23,7 @@ type simCmd struct {
 type fleetFlags struct {
 	Profile      frame.Profile `required:"" placeholder:"PROFILE" help:"plain, full, lean, spread or strong."`
 	ReadingBytes int           `default:"40" help:"Length of a reading that no payload describes."`
-	FrameVersion uint8         `default:"2" enum:"1,2" help:"Version of the frame that the meters send."`
+	FrameVersion uint8         `default:"2" enum:"1,2,3" help:"Version of the frame that the meters send."`
 	ReceivedCRC  bool          `name:"received-crc" help:"Stations pass on the CRC that came with a plain frame."`
 	Crowd        float64       `placeholder:"METERS" help:"Meters at each address, on average: 0.8 in a fleet of 27 million, and 8 in one of 270 million. A run narrows its fleet's addresses to get that, and a score adds silent meters."`
 	Seed         uint64        `default:"1" help:"Seed of everything random."`

@@ -54,7 +54,7 @@ func TestCEncoderMatchesGo(t *testing.T) {
 
 // The limits are the README's figures, rounded up to allow for other compiler versions.
 func TestEncoderFitsASmallMicrocontroller(t *testing.T) {
-	t.Run("whole", func(t *testing.T) { checkSize(t, "-UREWEAVE_NO_SPREAD", 3328, 1280) })
+	t.Run("whole", func(t *testing.T) { checkSize(t, "-UREWEAVE_NO_SPREAD", 3712, 2304) })
 	t.Run("without spread", func(t *testing.T) { checkSize(t, "-DREWEAVE_NO_SPREAD", 1664, 640) })
 }
 

@@ -20,7 +20,7 @@ import (
 
 var freeze = flag.Bool("freeze", false, "write the files of vectors that do not exist yet")
 
-const heading = `# Test vectors of frame version 2, one a line:
+const heading = `# Test vectors of frame version %d, one a line:
 #   profile reading-length address NwkSKey AppSKey usual-flags usual-port counter flags port FOpts payload spreading-factor max-on-air = radio-CRC frame
 # Flags: C confirmed, A ADR, K ACK, R ADRACKReq, B class B, N no port. "-" is none.
 # The AppSKey of the last five has a fingerprint that begins with 20 zero bits.
@@ -158,31 +158,34 @@ func (s series) lineOf(v vector) line {
 
 var allProfiles = []frame.Profile{frame.Plain, frame.Lean, frame.Strong, frame.Spread, frame.Full}
 
-var published = sync.OnceValue(func() []line {
-	lines := slices.Concat(newest.draw(10, allProfiles, 40, frame.DefaultReadingLen), newest.draw(11, allProfiles, 4, 1, 7, 11, 24, 51, frame.MaxReadingLen))
+var published = sync.OnceValue(newest.published)
+
+func (s series) published() []line {
+	lines := slices.Concat(s.draw(10, allProfiles, 40, frame.DefaultReadingLen), s.draw(11, allProfiles, 4, 1, 7, 11, 24, 51, frame.MaxReadingLen))
 	var rare frame.Key
 	for n := uint32(0); !strings.HasPrefix(rare.Fingerprint().String(), "00000"); n++ {
 		binary.BigEndian.PutUint32(rare[12:], n)
 	}
 	for _, p := range allProfiles {
 		session := frame.Session{Addr: 0x26011234, NwkSKey: frame.Key{1}, AppSKey: rare, Profile: p, Usual: frame.Header{Port: 1}}
-		lines = append(lines, newest.lineOf(vector{4, session, frame.Uplink{Header: session.Usual, Payload: []byte{1, 2, 3, 4}}}))
+		lines = append(lines, s.lineOf(vector{4, session, frame.Uplink{Header: session.Usual, Payload: []byte{1, 2, 3, 4}}}))
 	}
 	return lines
-})
+}
 
 func TestPublishedVectorsAreTheGoEncoders(t *testing.T) {
-	const path = "../vectors-2.txt"
-	want := []byte(heading)
-	for _, l := range published() {
-		want = fmt.Appendln(want, l)
-	}
-	got, err := os.ReadFile(path)
-	if *freeze && os.IsNotExist(err) {
-		got, err = want, os.WriteFile(path, want, 0o644)
-	}
-	if err != nil || !bytes.Equal(got, want) {
-		t.Errorf("the frame format differs from %s (%v), which meters in the field follow", path, err)
+	for _, s := range []series{{2, true}, newest} {
+		path, want := fmt.Sprintf("../vectors-%d.txt", s.version), fmt.Appendf(nil, heading, s.version)
+		for _, l := range s.published() {
+			want = fmt.Appendln(want, l)
+		}
+		got, err := os.ReadFile(path)
+		if *freeze && os.IsNotExist(err) {
+			got, err = want, os.WriteFile(path, want, 0o644)
+		}
+		if err != nil || !bytes.Equal(got, want) {
+			t.Errorf("the frame format differs from %s (%v), which meters in the field follow", path, err)
+		}
 	}
 }
 

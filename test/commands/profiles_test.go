@@ -44,6 +44,44 @@ func (a *airwaves) send(m meter, p frame.Profile, u frame.Uplink, damaged bool) 
 	}] = true
 }
 
+func (a *airwaves) forwardTo(server *semtechtest.NetworkServer) {
+	a.run("credential issue consumer lns --out .")
+	forwarder := a.command("forward network-server " + server.Address() + " --credential consumer-lns.pem")
+	a.check(forwarder.Start())
+	a.Cleanup(func() {
+		_ = forwarder.Process.Kill()
+		_ = forwarder.Wait()
+	})
+	await.Until(a, "the forwarder", func() bool { return strings.Contains(a.run("consumers list"), "network-server") })
+}
+
+func (a *airwaves) checkDeliveries(server *semtechtest.NetworkServer) {
+	for _, r := range a.records("tail", len(a.readings)) {
+		if !a.readings[r] {
+			a.Errorf("a wrong or repeated reading: %+v", r)
+		}
+		delete(a.readings, r)
+	}
+	a.awaitStandardFrames(server)
+}
+
+func (a *airwaves) awaitStandardFrames(server *semtechtest.NetworkServer) {
+	var got []string
+	await.Until(a, "the network server to get each standard frame", func() bool {
+		got = nil
+		for _, u := range server.Record().Uplinks {
+			if !u.Resent { // the forwarder sends a datagram again if its PUSH_ACK takes over 300 ms
+				got = append(got, hex.EncodeToString(u.Data))
+			}
+		}
+		slices.Sort(got)
+		return len(got) >= len(a.standard)
+	})
+	if want := slices.Sorted(slices.Values(a.standard)); !slices.Equal(got, want) {
+		a.Errorf("the network server got %d frames that are not the %d standard ones", len(got), len(want))
+	}
+}
+
 // sends returns the column of that name in the export, by meter.
 func (s *site) sends() map[string]string {
 	rows, all := must(csv.NewReader(strings.NewReader(s.run("meters export"))).ReadAll()), map[string]string{}
@@ -56,14 +94,7 @@ func (s *site) sends() map[string]string {
 func TestAFleetMovesToFullAndBackAndLosesNothing(t *testing.T) {
 	s, server := newSite(t), semtechtest.NewNetworkServer(t)
 	a := &airwaves{site: s, gateway: s.agent(), readings: map[feedLine]bool{}}
-	s.run("credential issue consumer lns --out .")
-	forwarder := s.command("forward network-server " + server.Address() + " --credential consumer-lns.pem")
-	s.check(forwarder.Start())
-	t.Cleanup(func() {
-		_ = forwarder.Process.Kill()
-		_ = forwarder.Wait()
-	})
-	await.Until(s, "the forwarder", func() bool { return strings.Contains(s.run("consumers list"), "network-server") })
+	a.forwardTo(server)
 
 	// Every other meter moves. The registry is changed after the first of them and before the others, each way.
 	old := []frame.Profile{frame.Spread, frame.Spread, frame.Lean, frame.Lean, frame.Strong, frame.Strong, frame.Spread, frame.Plain}
@@ -114,26 +145,7 @@ func TestAFleetMovesToFullAndBackAndLosesNothing(t *testing.T) {
 	register(before)
 	talk(before, usual)
 
-	for _, r := range s.records("tail", len(a.readings)) {
-		if !a.readings[r] {
-			t.Errorf("a wrong or repeated reading: %+v", r)
-		}
-		delete(a.readings, r)
-	}
-	var got []string
-	await.Until(s, "the network server to get each standard frame", func() bool {
-		got = nil
-		for _, u := range server.Record().Uplinks {
-			if !u.Resent { // the forwarder sends a datagram again if its PUSH_ACK takes over 300 ms
-				got = append(got, hex.EncodeToString(u.Data))
-			}
-		}
-		slices.Sort(got)
-		return len(got) >= len(a.standard)
-	})
-	if want := slices.Sorted(slices.Values(a.standard)); !slices.Equal(got, want) {
-		t.Errorf("the network server got %d frames that are not the %d standard ones", len(got), len(want))
-	}
+	a.checkDeliveries(server)
 }
 
 func TestFrameLayoutGivesTheLongestFrameAndMarksTheDwellLimit(t *testing.T) {
@@ -145,5 +157,40 @@ func TestFrameLayoutGivesTheLongestFrameAndMarksTheDwellLimit(t *testing.T) {
 	}
 	if text := s.run("frame layout --profile strong --reading-bytes 53"); strings.Count(text, "over the dwell limit") != 4 {
 		t.Errorf("SF9 to SF12 should be marked:\n%s", text)
+	}
+}
+
+func TestVersion3GoesThroughAnAgentAKilledNodeAndAForwarder(t *testing.T) {
+	s, server := newSite(t), semtechtest.NewNetworkServer(t)
+	a := &airwaves{site: s, gateway: s.agent(), readings: map[feedLine]bool{}}
+	a.forwardTo(server)
+	const meters = 12
+	list := formatsHeader
+	for number := range meters {
+		list += newMeter(number, 0).row("full,,,")
+	}
+	s.write("fleet.csv", list)
+	s.run("meters import fleet.csv --frame-version 3")
+	fcnt := uint32(0)
+	talk := func() {
+		for _, fopts := range [][]byte{nil, {3, 7}} {
+			for _, damaged := range []bool{true, false} {
+				for number := range meters {
+					m := newMeter(number, 0)
+					m.Version = frame.EarlyVersion
+					a.send(m, frame.Full, frame.Uplink{FCnt: fcnt, Header: frame.Header{Port: 1}, Payload: m.payload(fcnt), FOpts: fopts, SF: 7 + number%6}, damaged)
+				}
+				fcnt++
+				s.records("tail", len(a.readings))
+			}
+		}
+	}
+	talk()
+	a.awaitStandardFrames(server) // a forwarder may leave in doubt what it was sending when its node died
+	s.Node(1).Kill()
+	talk()
+	a.checkDeliveries(server)
+	if export := strings.Fields(s.run("meters export")); !strings.HasSuffix(export[1], ",3") {
+		t.Errorf("the export is %q", export)
 	}
 }

@@ -42,10 +42,11 @@ type codeKey struct {
 	profile          frame.Profile
 	size, readingLen int
 	spec             frame.Spec
+	early            bool
 }
 
 func codeFor(l *frame.Layout) *code {
-	key := codeKey{l.Profile(), l.Size(), l.ReadingLen(), l.Spec()}
+	key := codeKey{l.Profile(), l.Size(), l.ReadingLen(), l.Spec(), l.IsEarly()}
 	c, ok := codes.Load(key)
 	if !ok {
 		c, _ = codes.LoadOrStore(key, newCode(l))

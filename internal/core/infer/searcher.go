@@ -57,7 +57,7 @@ func (s *Searcher) Candidates(l *frame.Layout, copies []repair.Copy, m *Match, h
 	other := Match{}
 	if m.Certain() && l.CheckBytes() >= explicitBytes {
 		other = *m
-		other.Layout = frame.FullLayout(l.Size(), l.ReadingLen(), 0)
+		other.Layout = l.Unchecked()
 	}
 	s.keep(slices.DeleteFunc(s.usual(l.Code(), copies, &other, hints, repair.Quick), func(c repair.Candidate) bool { return l.Intact(c.Frame) }))
 	slices.SortStableFunc(s.both, func(a, b repair.Candidate) int { return rankOf(a) - rankOf(b) })

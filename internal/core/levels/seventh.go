@@ -12,4 +12,6 @@ const (
 	RetiredLengths Rule = Seventh
 	// ExactDoubts has a joined span in doubt remember its parts, and a consumer how far its holders have tried those readings.
 	ExactDoubts Rule = Seventh
+	// EarlyFrames reads version 3 of the frame, and lets a meter be registered with it.
+	EarlyFrames Rule = Seventh
 )

@@ -19,6 +19,9 @@ func (g Registry) ConfigureMeters(ctx context.Context, r *api.PutMetersRequest) 
 	if err := cmp.Or(checkCount(len(r.Meters)), checkEach(r.Meters, checkSettings)); err != nil {
 		return nil, err
 	}
+	if err := g.checkVersions(ctx, r.Meters); err != nil {
+		return nil, err
+	}
 	ids, err := takeExternalIDs(r.Meters)
 	if err != nil {
 		return nil, err

@@ -65,6 +65,9 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 	if err := g.check(r.Meters); err != nil {
 		return nil, err
 	}
+	if err := g.checkVersions(ctx, r.Meters); err != nil {
+		return nil, err
+	}
 	ids, err := takeExternalIDs(r.Meters)
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -10,11 +11,14 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 )
 
@@ -41,7 +45,7 @@ func checkSettings(m *api.Meter) error {
 	case m.Profile < api.Profile_PROFILE_UNSPECIFIED || m.Profile > api.Profile_PROFILE_FULL:
 		return errors.New("unknown profile")
 	case m.FrameVersion > frame.Version:
-		return errors.New("frame_version must be 1 or 2")
+		return errors.New("frame_version must be 1, 2 or 3")
 	case m.Fport > math.MaxUint8:
 		return errors.New("fport is over 255")
 	case !utf8.ValidString(m.GetType()): // consumers' libraries and databases would refuse every message with it
@@ -181,4 +185,16 @@ func placed[M any](list []*M, at int, message *M) []*M {
 		list = append(list, new(M))
 	}
 	return append(list, message)
+}
+
+// checkVersions refuses version 3 of the frame while some node might not know it.
+func (g Registry) checkVersions(ctx context.Context, meters []*api.Meter) error {
+	at := slices.IndexFunc(meters, func(m *api.Meter) bool { return m.FrameVersion >= frame.EarlyVersion })
+	if at < 0 {
+		return nil
+	}
+	if reached, err := g.has(ctx, levels.EarlyFrames); err != nil || reached {
+		return err
+	}
+	return status.Errorf(codes.FailedPrecondition, "meter %s: frame_version 3 needs the upgrade to be final; see `reweave status`", frame.EUI64(meters[at].DevEui))
 }

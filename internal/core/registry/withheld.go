@@ -10,7 +10,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
-var errNeedsFingerprint = errors.New("with no AppSKey, frames of version 2 can be verified only by its fingerprint")
+var errNeedsFingerprint = errors.New("with no AppSKey, frames of version 2 or 3 can be verified only by its fingerprint")
 
 // standIn gives each meter that has no AppSKey the stand-in for one, which is all that a shard knows of the matter.
 func standIn(meters []*api.Meter) error {

@@ -31,6 +31,7 @@ const (
 type Original struct {
 	Frame   []byte
 	Profile frame.Profile
+	Version uint8
 	// PayloadLen is that of its ciphertext, which in a full frame the port and FOpts may follow.
 	PayloadLen int
 }
@@ -101,28 +102,32 @@ func CopyOf(l *frame.Layout, heard, verified []byte) bool {
 		o := Original{Frame: verified, Profile: frame.Plain}
 		return o.HasCopy(heard, Circumstances{OwnKeyStream: func() bool { return true }})
 	}
-	profiles := profilesOf(verified)
-	for _, p := range profiles {
-		if !(Original{Frame: verified, Profile: p}).HasCopy(heard, Circumstances{}) {
+	ways := waysOf(verified)
+	for _, o := range ways {
+		if o.Frame = verified; !o.HasCopy(heard, Circumstances{}) {
 			return false
 		}
 	}
-	return len(profiles) > 0
+	return len(ways) > 0
 }
 
 // TagEvidence is Original.TagEvidence in the profile that gives the least. verified must not be plain.
 func TagEvidence(heard, verified []byte) float32 {
 	least := float32(math.MaxFloat32)
-	for _, p := range profilesOf(verified) {
-		least = min(least, Original{Frame: verified, Profile: p}.TagEvidence(heard))
+	for _, o := range waysOf(verified) {
+		o.Frame = verified
+		least = min(least, o.TagEvidence(heard))
 	}
 	return least
 }
 
-var strongOnly, leanCoded = []frame.Profile{frame.Strong}, []frame.Profile{frame.Lean, frame.Spread, frame.Full}
+var (
+	strongOnly = []Original{{Profile: frame.Strong}}
+	leanCoded  = []Original{{Profile: frame.Lean}, {Profile: frame.Spread}, {Profile: frame.Full}, {Profile: frame.Full, Version: frame.EarlyVersion}}
+)
 
-// profilesOf returns those that an intact frame may be in, unless it is plain.
-func profilesOf(data []byte) []frame.Profile {
+// waysOf returns the profiles and versions that an intact frame may be in, unless it is plain.
+func waysOf(data []byte) []Original {
 	if l := frame.LayoutOf(frame.Strong, len(data)); l != nil && l.Intact(data) {
 		return strongOnly
 	}
@@ -170,7 +175,7 @@ func (o Original) layout() *frame.Layout {
 	case frame.Plain:
 		return frame.Default().Layout(frame.Plain)
 	case frame.Full:
-		return frame.LayoutOf(frame.Lean, len(o.Frame)).SentBy(&frame.Session{Profile: frame.Full})
+		return frame.LayoutOf(frame.Lean, len(o.Frame)).SentBy(&frame.Session{Profile: frame.Full, Version: o.Version})
 	default:
 		return frame.LayoutOf(o.Profile, len(o.Frame))
 	}

@@ -201,7 +201,9 @@ func Queries(dst []history.Query, index *history.Index, lengths frame.Lengths, r
 	}
 	for _, n := range lengths {
 		if frame.Carries(len(data), n) {
-			lookUp(frame.FullLayout(len(data), n, 0))
+			late := frame.FullLayout(len(data), n, 0)
+			lookUp(late)
+			lookUp(late.InVersion(frame.EarlyVersion))
 		}
 	}
 	if strong != nil {

@@ -130,7 +130,7 @@ func (d *delivery) deliver(o *offer) (record.Finding, counters.Receipt) {
 	if !receipt.First() {
 		f.Repeat = confirmed
 	}
-	d.events.Verified(m.Addr().NwkAddr(), &f, leader.Sent{Profile: o.layout.SentBy(&keys).Profile(), PHY: d.phy, Reports: o.reports, Lead: lead}, confirmed, receipt.First())
+	d.events.Verified(m.Addr().NwkAddr(), &f, leader.Sent{Profile: o.layout.SentBy(&keys).Profile(), Version: keys.Version, PHY: d.phy, Reports: o.reports, Lead: lead}, confirmed, receipt.First())
 	if o.Rebuilt { // the search keeps this finding for later copies, a retransmission's among them
 		f.Repeat = confirmed
 	}
@@ -172,9 +172,12 @@ func (d *delivery) take(o *offer, m record.Session) (counters.Receipt, api.Reaso
 func (d *delivery) appendReading(o *offer, m record.Session, keys *frame.Session) {
 	fcnt, profile := o.Frame.FCnt, o.layout.SentBy(keys).Profile()
 	if fcnt+1 == m.Next() { // a backlog says nothing of today's firmware
-		newVersion := !profile.IsStandard() && sessions.NoteVersion(d.sessions, o.Session, keys.Version)
+		was, newProfile := m.Version(), d.sessions.NoteProfile(o.Session, profile)
+		if !profile.IsStandard() {
+			sessions.NoteVersion(d.sessions, o.Session, keys.Version)
+		}
 		// Kept frames of the new firmware have had only the few guesses of an unlikely one.
-		if d.sessions.NoteProfile(o.Session, profile) || newVersion {
+		if newProfile || d.sessions.At(o.Session).Version() != was {
 			d.kept.TryAgain(kept.Due(m.Addr()) | kept.Changed)
 		}
 	}

@@ -201,6 +201,7 @@ func TestAnUnpaidSearchIsMadeAgainBehindManyNewerFrames(t *testing.T) {
 	r.leader.Budget.SetRate(r.now, 30_000.0/12)
 	r.run(10 * time.Minute)
 	r.wantCounters(m, 5000)
+	r.run(150 * time.Second) // the others have ten ways to be read, of which eight take those ten minutes
 	spent := r.leader.Budget.Totals().FailedTrials
 	if r.run(time.Minute); r.leader.Budget.Totals().FailedTrials > spent {
 		t.Error("the other frames are searched for ever")

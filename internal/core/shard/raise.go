@@ -19,6 +19,7 @@ func (p *parts) migrate() {
 	switch p.level {
 	case levels.Seventh:
 		p.consumers.Exact.Begin()
+		p.sessions.ReadEarlyFrames()
 	default:
 		panic(fmt.Sprintf("a shard has no migration to level %d", p.level))
 	}

@@ -15,7 +15,7 @@ type Keys struct{ NwkSKey, AppSKey frame.Key }
 
 // Check verifies a recovered reading's tag again, and that its frame says what the reading does. It returns the tag's length in bits.
 //
-// Nothing stored says in which version and form the frame was sent, so all twelve are tried. That leaves a wrong frame twelve chances in the tag's range.
+// Nothing stored says in which version and form the frame was sent, so all 18 are tried. That leaves a wrong frame 18 chances in the tag's range.
 func Check(r *api.Reading, keys Keys) (tagBits int, _ error) {
 	said, ok := frame.SplitPHYPayload(r.PhyPayload, r.Fcnt)
 	s := frame.Session{Addr: frame.DevAddr(r.DevAddr), NwkSKey: keys.NwkSKey, AppSKey: keys.AppSKey, Profile: frame.Profile(r.Profile - api.Profile_PROFILE_PLAIN), Usual: said.Header}

@@ -302,7 +302,7 @@ func (k *cohort) changeProfile(some []*resident) {
 	for _, r := range some {
 		if r.Profile != frame.Plain {
 			r.Profile, r.reflashed = k.anyProfile(1), true
-			r.Version = 1 + (r.Version+uint8(r.Profile))%2
+			r.Version = 1 + (r.Version+uint8(r.Profile))%k.frameVersions()
 			k.postpone(r.session)
 		}
 	}

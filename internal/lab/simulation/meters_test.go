@@ -8,6 +8,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/lab/sim"
@@ -93,13 +94,21 @@ func (c *cluster) newAddr() frame.DevAddr {
 	return frame.DevAddr(sim.AddrPrefix | c.Uint32()&^sim.AddrPrefixMask)
 }
 
-// newSession gives version 2 to half of them, in a cluster that stores versions from its start.
+// frameVersions is how many the cluster reads from its start.
+func (c *cluster) frameVersions() uint8 {
+	if c.level != 0 && !levels.Level(c.level).Has(levels.EarlyFrames) {
+		return frame.EarlyVersion - 1
+	}
+	return frame.Version
+}
+
+// newSession gives each of those to an equal share.
 func (c *cluster) newSession() frame.Session {
 	s := frame.Session{
 		Addr: c.newAddr(), Profile: c.anyProfile(0), Usual: frame.Header{Port: 2, Confirmed: c.chance(0.2), ADR: c.chance(0.5)},
 		NwkSKey: frame.Key(c.randomBytes(16)), AppSKey: frame.Key(c.randomBytes(16)), Version: 1,
 	}
-	s.Version += s.NwkSKey[0] % 2
+	s.Version += s.NwkSKey[0] % c.frameVersions()
 	return s
 }
 

@@ -396,7 +396,7 @@ func (c *cluster) review(batch *api.ReadingBatch, askedAt time.Duration) *api.Re
 		case c.withheld(n.session, r.Fcnt, askedAt):
 			but = "has been erased"
 		case n.wrongKey == nil || !n.ungarble(batch.Shard, r, first):
-		case n.Version == 2 && !n.reflashed && r.Profile != api.Profile_PROFILE_PLAIN:
+		case n.Version >= 2 && !n.reflashed && r.Profile != api.Profile_PROFILE_PLAIN:
 			but = "has a tag that proves another AppSKey"
 		case n.keyRightAt > 0 && !heardBy(n.keyRightAt):
 			but = "had the right AppSKey before any station heard it"

@@ -17,6 +17,7 @@ func creditHistory(origins string, r *api.Reading) string {
 	}
 	byteOf := func(bit int) int { return frame.PlainHeaderLen(r.RebuiltFrame) + bit/8 }
 	if layout := format.Sized(profile, len(r.RebuiltFrame)); layout != nil {
+		layout = layout.InVersion(frame.VersionSent(profile, r.RebuiltFrame, r.PhyPayload))
 		byteOf = func(bit int) int { return layout.ReadingBit(bit) / 8 }
 	} else if !profile.IsStandard() || !format.Layout(profile).Intact(r.RebuiltFrame) || byteOf(8*len(r.Payload)) > len(r.RebuiltFrame) {
 		return origins

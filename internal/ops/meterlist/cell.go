@@ -109,7 +109,7 @@ func parseCount(text string, limit uint32) (uint32, error) {
 func parseVersion(text string) (uint32, error) {
 	version, err := parseCount(text, frame.Version)
 	if err != nil || version == 0 {
-		return 0, errors.New("is not 1 or 2")
+		return 0, errors.New("is not 1, 2 or 3")
 	}
 	return version, nil
 }

@@ -10,7 +10,7 @@ import (
 	"fernmoor.example/reweave/frame"
 )
 
-var errNeedsFingerprint = errors.New("with no AppSKey, frame_version 2 needs the key's fingerprint: write fingerprint: and its 6 hex digits in place of the key")
+var errNeedsFingerprint = errors.New("with no AppSKey, frame_version 2 or 3 needs the key's fingerprint: write fingerprint: and its 6 hex digits in place of the key")
 
 // parseAppSKey reads a key, or what says that the operator does not hold it. Only with mayLack does a missing key say so.
 func parseAppSKey(text string, mayLack bool, m *api.Meter) error {

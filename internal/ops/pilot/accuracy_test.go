@@ -59,7 +59,7 @@ type trial struct {
 }
 
 func (tr trial) log(profile frame.Profile) (sim.Fleet, []sim.Transmission) {
-	fleet := sim.Fleet{Seed: *seed, Format: frame.Default(), Profile: profile}
+	fleet := sim.Fleet{Seed: *seed, Format: frame.Default(), Profile: profile, Version: frame.Version}
 	s := must(sim.NewScenario(tr.weather, fleet.Layout().OnAirSize()))
 	s.Seed, s.Model, s.Stations, s.Rate = *seed, tr.model, 45, 8000
 	s.Duration = time.Duration(float64(tr.readings) / s.Rate * float64(time.Second))

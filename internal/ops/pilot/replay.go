@@ -172,7 +172,7 @@ func (s *Sample) replay(parts []*part, under option, proceed func(done float64) 
 		}
 	}
 	delivered := map[uint32]time.Duration{}
-	fleet, rate := sim.Fleet{Seed: s.seed, Format: frame.Default(), Profile: under.profile, ReceivedCRC: under.receivedCRC}, max(s.fleetRate, 1)
+	fleet, rate := sim.Fleet{Seed: s.seed, Format: frame.Default(), Profile: under.profile, Version: frame.Version, ReceivedCRC: under.receivedCRC}, max(s.fleetRate, 1)
 	for id, at := range score.Deliveries(fleet, log, score.RepairIncome(rate)/rate, proceed) {
 		delivered[id.Meter] = at
 	}

@@ -286,6 +286,7 @@ func (n *Node) concerns(r *control.TraceRequest, found *api.Explanation, sent []
 	// It is only shown beside the reading, so it has the benefit of every doubt that its bytes leave.
 	reading := found.Readings[0]
 	original := repair.Original{Frame: sent, Profile: frame.Profile(reading.Profile - api.Profile_PROFILE_PLAIN), PayloadLen: reading.PayloadLen()}
+	original.Version = frame.VersionSent(original.Profile, sent, reading.PhyPayload)
 	return cameFrom(reading, report.Station(), report.ID(), unixMs) || l.Intact(data) && hasCiphertext(data, reading) ||
 		original.HasCopy(data, repair.Circumstances{OwnKeyStream: func() bool { return true }, Together: true})
 }

@@ -35,6 +35,7 @@ func (o occasion) together(other occasion) bool {
 type sighting struct {
 	occasion
 	profile    frame.Profile
+	version    uint8
 	payloadLen uint8
 	// sources has the hashes (8) of the copies that it was rebuilt from, if they lack much of its tag.
 	sources []byte
@@ -44,20 +45,21 @@ type sighting struct {
 	heardMs int64
 }
 
-const maxSighting = 15 + 8*repair.MaxCopies
+const maxSighting = 16 + 8*repair.MaxCopies
 
 func (s *sighting) append(dst []byte) []byte {
 	dst = le.AppendUint32(le.AppendUint32(le.AppendUint32(dst, s.unixMs), s.channel), s.station)
-	return codec.AppendSmall(append(dst, byte(s.profile), s.payloadLen), s.sources)
+	return codec.AppendSmall(append(dst, byte(s.profile), s.version, s.payloadLen), s.sources)
 }
 
 func nextSighting(c *codec.Cursor) sighting {
-	return sighting{occasion{c.U32(), c.U32(), c.U32()}, frame.Profile(c.U8()), c.U8(), c.Small(), false, 0}
+	return sighting{occasion{c.U32(), c.U32(), c.U32()}, frame.Profile(c.U8()), c.U8(), c.U8(), c.Small(), false, 0}
 }
 
 // Sent is how a verified frame came.
 type Sent struct {
 	Profile frame.Profile
+	Version uint8
 	// PHY is its standard form.
 	PHY []byte
 	// Reports are its clean copy, or those that it was rebuilt from.
@@ -67,12 +69,12 @@ type Sent struct {
 }
 
 func (s Sent) original(data []byte) repair.Original {
-	return repair.Original{Frame: data, Profile: s.Profile, PayloadLen: max(0, len(s.PHY)-frame.PlainHeaderLen(s.PHY)-record.MICBytes)}
+	return repair.Original{Frame: data, Profile: s.Profile, Version: s.Version, PayloadLen: max(0, len(s.PHY)-frame.PlainHeaderLen(s.PHY)-record.MICBytes)}
 }
 
 func (s Sent) sighting(data []byte) sighting {
 	o := s.original(data)
-	seen := sighting{profile: o.Profile, payloadLen: uint8(o.PayloadLen)}
+	seen := sighting{profile: o.Profile, version: o.Version, payloadLen: uint8(o.PayloadLen)}
 	for r := range record.Reports(s.Reports) {
 		if seen.occasion == (occasion{}) {
 			seen.occasion, seen.heardMs = occasionOf(r), r.UnixMs()
@@ -86,7 +88,7 @@ func (s Sent) sighting(data []byte) sighting {
 
 // isCopy reports whether a damaged report may share the verdict of a frame that was verified at an address, and if so whether that is only presumed.
 func (t *term) isCopy(r record.Report, addr frame.NwkAddr, f *record.Finding, seen *sighting) (is, presumed bool) {
-	o := repair.Original{Frame: f.Frame, Profile: seen.profile, PayloadLen: int(seen.payloadLen)}
+	o := repair.Original{Frame: f.Frame, Profile: seen.profile, Version: seen.version, PayloadLen: int(seen.payloadLen)}
 	kinship := o.KinshipOf(r.Frame(), repair.Circumstances{
 		OwnKeyStream: func() bool { return t.hasOwnKeyStream(addr, f.Session) }, Together: !seen.passed && seen.together(occasionOf(r)),
 	})

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
@@ -19,7 +20,7 @@ func (c *checks) doubtKey(u *unknown) {
 		var space [sessions.MostWays]sessions.Way
 		for _, w := range c.shard.Sessions.Ways().Append(space[:0], m, u.layout) {
 			keys := m.Keys(w.Usual)
-			if keys.Version != m.Version() { // the MIC is the same in both
+			if keys.Version != min(m.Version(), 2) && keys.Version != frame.EarlyVersion { // the first two have the same MIC in the same place
 				continue
 			}
 			fcnt, sent := verify.FindMIC(u.layout, u.report.Frame(), verify.Meter{Session: &keys, Next: m.Next(), Odds: w.Odds})

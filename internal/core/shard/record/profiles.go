@@ -17,6 +17,8 @@ import (
 // meter's settings change on the way.
 //
 //	flags: | confirmed | ADR | frame.Form (3 bits) | version 2 | full | spread |
+//
+// Both of the last two stand for full in version 3.
 type Usual [2]byte
 
 // The flags of a Usual.
@@ -24,6 +26,7 @@ const (
 	UsualConfirmed         = 1
 	UsualADR               = 2
 	usualFull, usualSpread = 0x40, 0x80
+	usualEarly             = usualFull | usualSpread
 	usualVersion2          = 0x20
 	usualFormShift         = 2
 )
@@ -57,28 +60,41 @@ func (u Usual) In(p frame.Profile, form frame.Form) Usual {
 	return u
 }
 
-// InVersion returns it for frames of a version.
+// InVersion returns it for frames of a version. Its profile must have been given, since only full has a version 3 of its own.
 func (u Usual) InVersion(version uint8) Usual {
-	if u[0] &^= usualVersion2; version == 2 {
+	if u[0] &^= usualVersion2; version >= 2 {
 		u[0] |= usualVersion2
 	}
+	if u[0]&usualFull != 0 {
+		if u[0] &^= usualSpread; version >= frame.EarlyVersion {
+			u[0] |= usualEarly
+		}
+	}
 	return u
+}
+
+// Version undoes InVersion.
+func (u Usual) Version() uint8 {
+	if u[0]&usualEarly == usualEarly {
+		return frame.EarlyVersion
+	}
+	return 1 + u[0]&usualVersion2/usualVersion2
 }
 
 // Keys returns the session as package frame wants it, for frames that are read as u says.
 func (s Session) Keys(u Usual) frame.Session {
 	profile := s.Sending()
 	switch {
-	case u[0]&usualSpread != 0:
-		profile = frame.Spread
 	case u[0]&usualFull != 0:
 		profile = frame.Full
+	case u[0]&usualSpread != 0:
+		profile = frame.Spread
 	case HasLeanCode(profile):
 		profile = frame.Lean
 	}
 	return frame.Session{
 		Addr: s.Addr(), NwkSKey: frame.Key(s[NwkSKeyAt:]), AppSKey: s.AppSKey(), Profile: profile, Form: frame.Form(u[0] >> usualFormShift & 7),
-		Usual: u.Header(), Version: 1 + u[0]&usualVersion2/usualVersion2,
+		Usual: u.Header(), Version: u.Version(),
 	}
 }
 
@@ -93,14 +109,38 @@ const (
 	heardShift, plainRunShift = 2, 5
 	// PlainRun readings in a row show that a meter has gone back to plain. Fewer may be uplinks that its profile cannot carry.
 	PlainRun = 7
+	// A session that is expected to send version 3 has one of these in place of full, or of 0.
+	heardEarly, expectedEarly = 5, 6
 )
+
+func heardOf(s Session) (_ frame.Profile, early bool) {
+	switch code := s[UsualAt] >> heardShift & 7; code {
+	case heardEarly:
+		return frame.Full, true
+	case expectedEarly:
+		return frame.Plain, true
+	default:
+		return min(frame.Profile(code), frame.Full), false
+	}
+}
+
+func setHeard(s Session, p frame.Profile, early bool) {
+	code := byte(p)
+	if early && p == frame.Full {
+		code = heardEarly
+	} else if early && p == frame.Plain {
+		code = expectedEarly
+	}
+	s[UsualAt] = s[UsualAt]&^(7<<heardShift) | code<<heardShift
+}
 
 // Usual returns the session's bare header.
 func (s Session) Usual() Usual { return Usual{s[UsualAt] & headerMask, s[UsualAt+1]} }
 
 // HeardIn returns the profile of a meter's latest readings, if any is known.
 func (s Session) HeardIn() (_ frame.Profile, known bool) {
-	return min(frame.Profile(s[UsualAt]>>heardShift&7), frame.Full), s[UsualAt]&^headerMask != 0
+	heard, _ := heardOf(s)
+	return heard, heard != frame.Plain || s[UsualAt]>>plainRunShift != 0
 }
 
 // Sending returns the profile to expect of a frame that is not plain.
@@ -117,14 +157,15 @@ func (s Session) SendsOnlyPlain() bool {
 
 // NoteProfile takes that of a meter's newest reading.
 func (s Session) NoteProfile(p frame.Profile) {
-	heard, _ := s.HeardIn()
+	heard, early := heardOf(s)
 	run := min(s[UsualAt]>>plainRunShift+1, PlainRun)
 	if p != frame.Plain {
 		heard, run = p, 0
 	} else if run == PlainRun {
 		heard = frame.Plain
 	}
-	s[UsualAt] = s[UsualAt]&headerMask | byte(heard)<<heardShift | run<<plainRunShift
+	s[UsualAt] = s[UsualAt]&headerMask | run<<plainRunShift
+	setHeard(s, heard, early)
 }
 
 // Uses reports whether a meter sends a profile, or is registered with it.

@@ -101,10 +101,19 @@ func (s Session) setKindBits(mask, value uint16) {
 }
 
 // Version returns the version to expect of its frames.
-func (s Session) Version() uint8 { return 1 + uint8(s.kindBits(version2Bit)/version2Bit) }
+func (s Session) Version() uint8 {
+	if _, early := heardOf(s); early {
+		return frame.EarlyVersion
+	}
+	return 1 + uint8(s.kindBits(version2Bit)/version2Bit)
+}
 
-// SetVersion changes that.
-func (s Session) SetVersion(version uint8) { s.setKindBits(version2Bit, uint16(version-1)*version2Bit) }
+// SetVersion changes that. For a meter that was last heard in another profile than full, version 3 is version 2.
+func (s Session) SetVersion(version uint8) {
+	profile, _ := heardOf(s)
+	setHeard(s, profile, version >= frame.EarlyVersion)
+	s.setKindBits(version2Bit, uint16(min(version, 2)-1)*version2Bit)
+}
 
 // Rekeyed reports whether its row may have had another AppSKey.
 func (s Session) Rekeyed() bool { return s.kindBits(rekeyedBit) != 0 }

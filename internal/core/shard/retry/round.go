@@ -213,7 +213,10 @@ func (k *rounds) unsorted() bool {
 func (k *rounds) gather(r *Round) {
 	r.first, r.end, r.gone, r.limits = k.shard.Kept.Floor(), k.shard.Kept.End(), k.shard.Kept.Gone(), k.limits
 	r.from, r.format = k.nextPages(), k.shard.Format
-	r.thaws = thaws{search: k.shard.Cold.Search(k.shard.Range, cold.Sought{Addrs: r.addrs}), format: k.shard.Format, unixMs: k.leader.AgreedBeganMs(k.now)}
+	r.thaws = thaws{
+		search: k.shard.Cold.Search(k.shard.Range, cold.Sought{Addrs: r.addrs}), unixMs: k.leader.AgreedBeganMs(k.now),
+		format: k.shard.Format, readsEarly: k.shard.Sessions.ReadsEarlyFrames(),
+	}
 	if r.reread = k.now >= k.unread.rereadAt; r.reread {
 		k.unread.rereadAt = k.now + 2*time.Second
 	}

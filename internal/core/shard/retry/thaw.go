@@ -24,8 +24,9 @@ import (
 //
 // A session whose AppSKey is in doubt also thaws for a frame whose time is a guess, which would otherwise not be renewed.
 type thaws struct {
-	search *cold.Search
-	format *frame.Format
+	search     *cold.Search
+	format     *frame.Format
+	readsEarly bool
 	// unixMs is the time of day at which the shard's clock began.
 	unixMs int64
 
@@ -87,7 +88,7 @@ func (t *thaws) findAt(frames []keptFrame) {
 	for i := max(0, lapsed-mostThawed); i < min(lapsed+mostThawed, len(all)); i++ {
 		one := thaw{ref: record.RefOf(all[i].Meter), inTime: i >= lapsed}
 		if one.ref.ExpectedUntilUnixMs = t.lapseOf(all[i]).UnixMs; !one.inTime {
-			alone := sessions.Alone(t.format, all[i])
+			alone := sessions.Alone(t.format, all[i], t.readsEarly)
 			one.late, one.guessed = t.signedBy(alone, all[i], frames[:min(len(frames), mostTried)]), anyGuess && sessions.DoubtsKey(alone, 0)
 		}
 		if one.inTime || one.guessed || len(one.late) > 0 {

@@ -181,8 +181,9 @@ func (ch Chill) Resume(r table.Row, keys *control.ColdKeys) {
 }
 
 // Alone returns a View that has just one cold session, in row 0.
-func Alone(format *frame.Format, keys *control.ColdKeys) *View {
+func Alone(format *frame.Format, keys *control.ColdKeys, readsEarly bool) *View {
 	s := New(format)
+	s.readsEarly = readsEarly
 	r := s.Add(record.OriginOfMeter(keys.Meter))
 	kind, _ := s.KindFor(nil, keys.Meter, Keeps{})
 	s.Start(r, keys.Meter, kind, false)

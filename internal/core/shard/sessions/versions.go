@@ -7,14 +7,13 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
-// A session's version only says which of the two its frames are tried in first. So a wrong one costs trials, and loses no clean frame.
+// A session's version only says which its frames are tried in first. So a wrong one costs trials, and loses no clean frame.
 
-// NoteVersion takes that of a session's newest frame with a tag, and reports whether another was expected.
-func NoteVersion(s *Store, r table.Row, version uint8) (changed bool) {
-	if changed = s.At(r).Version() != version; changed {
+// NoteVersion takes that of a session's newest frame with a tag. That frame's profile must have been noted first.
+func NoteVersion(s *Store, r table.Row, version uint8) {
+	if s.At(r).Version() != version {
 		s.edit(r).SetVersion(version)
 	}
-	return changed
 }
 
 // ExpectVersion takes the one that a put gives, if any. What the session's frames have shown outranks it.
@@ -30,3 +29,9 @@ func NoteRekeying(s *Store, r table.Row, was record.Session) {
 		s.edit(r).SetRekeyed()
 	}
 }
+
+// ReadEarlyFrames begins levels.EarlyFrames. Before that, a replica of an earlier release would read such a frame as one of version 2.
+func (s *Store) ReadEarlyFrames() { s.readsEarly = true }
+
+// ReadsEarlyFrames reports whether that has been called.
+func (v *View) ReadsEarlyFrames() bool { return v.readsEarly }

@@ -31,6 +31,7 @@ type View struct {
 	lapses     Lapses
 	formerKeys FormerKeys
 	witness    Witness // may be nil
+	readsEarly bool    // see ReadEarlyFrames
 
 	// These follow from the rows.
 	live      uint64

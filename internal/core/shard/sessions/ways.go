@@ -50,13 +50,21 @@ func (s Ways) Append(ways []Way, m record.Session, layout *frame.Layout) []Way {
 	if layout.IsStandard() {
 		return append(ways, Way{Usual: m.Usual()})
 	}
-	first, otherVersion := len(ways), 3-m.Version()
+	first := len(ways)
 	ways = s.appendInOwnVersion(ways, m, layout)
-	for _, w := range ways[first:] {
-		if w.Odds != verify.Remote {
-			w.Odds = verify.OtherVersion
+	own := ways[first:]
+	for _, version := range [...]uint8{2, 1, frame.EarlyVersion} {
+		if version == frame.EarlyVersion && !s.v.readsEarly {
+			continue
 		}
-		ways = append(ways, Way{w.Usual.InVersion(otherVersion), w.Odds})
+		for _, w := range own {
+			if other := w.Usual.InVersion(version); other != w.Usual && other.Version() == version {
+				if w.Odds != verify.Remote {
+					w.Odds = verify.OtherVersion
+				}
+				ways = append(ways, Way{other, w.Odds})
+			}
+		}
 	}
 	return ways
 }
@@ -145,7 +153,7 @@ func (s Ways) AppendLayouts(layouts []*frame.Layout, m record.Session, size int)
 	for _, p := range slices.Compact([]frame.Profile{m.Sending(), m.Profile()}) {
 		for _, f := range s.formatsOf(space[:0], m) {
 			if layout := frame.FormatOf(int(f.readingLen)).Sized(p, size); layout != nil {
-				layouts = append(layouts, layout)
+				layouts = append(layouts, layout.InVersion(m.Version()))
 			}
 		}
 	}
