@@ -67,8 +67,12 @@ func (in *Intake) inviteBack(now time.Duration, shards []int, inFlight int, d *a
 	for _, number := range shards {
 		box := &in.outboxes[number]
 		box.mu.Lock()
+		own := room / len(shards)
+		if !in.cfg.Shards().Sealed(number) { // or else they go to its children, and its own credit never changes again
+			own = min(own, box.credit.Room(box.inFlight))
+		}
 		if !box.shut && box.waiting.reports > 0 {
-			box.credit.Invite(box.waiting.invite(now, number, min(box.credit.Room(box.inFlight), room/len(shards))))
+			box.credit.Invite(box.waiting.invite(now, number, own))
 		}
 		box.mu.Unlock()
 	}

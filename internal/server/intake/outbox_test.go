@@ -1,12 +1,14 @@
 package intake
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/loop"
 )
@@ -156,6 +158,22 @@ func TestADeadShardHoldsUpNoOtherAndItsReportsReturnWithIt(t *testing.T) {
 	r.pace = 50_000
 	r.play(8*time.Second, 10)
 	r.requireAllAckedAfterOneRefusal()
+}
+
+func TestTheReportsOfAFailingShardAreInvitedOnceItIsSplit(t *testing.T) {
+	r := newUnevenRig(t, 50)
+	r.pace = 0
+	r.play(5*time.Second, 10)
+	r.play(timing.Store, 0)
+	top := &api.Topology{MetadataGroup: testShards, Shards: slices.Repeat([]*api.Placement{{}}, testShards+1)}
+	top.Shards[0] = &api.Placement{State: api.ShardState_SHARD_STATE_SEALED, Children: []uint32{testShards + 1, testShards + 2}}
+	for part := range uint32(2) {
+		top.Shards = append(top.Shards, &api.Placement{Parent: new(uint32(0)), Range: &api.HashRange{Part: part, Of: 2 * testShards}})
+	}
+	r.cfg.Shards = shardmap.Of(top).Fixed
+	if r.play(3*time.Second, 0); r.acked != len(r.reports) {
+		t.Errorf("%d of %d were acknowledged", r.acked, len(r.reports))
+	}
 }
 
 func TestAFailoverUsesUpNoCredit(t *testing.T) {
