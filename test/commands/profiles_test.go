@@ -30,8 +30,9 @@ func (a *airwaves) send(m meter, p frame.Profile, u frame.Uplink, damaged bool) 
 	air, sentAs, err := frame.Default().Encode(nil, &m.Session, u)
 	a.check(err)
 	outcome, crc := "clean", 1
-	if sentAs != frame.Plain {
-		crc, a.standard = 0, append(a.standard, hex.EncodeToString(must(frame.AppendPHYPayload(nil, &m.Session, u))))
+	// The agent has no network server, so the forwarder owes that the plain frames too.
+	if a.standard = append(a.standard, hex.EncodeToString(must(frame.AppendPHYPayload(nil, &m.Session, u)))); sentAs != frame.Plain {
+		crc = 0
 	}
 	if damaged && sentAs != frame.Plain {
 		outcome, air[12] = "recovered", air[12]^0x6b
