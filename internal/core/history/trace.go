@@ -74,15 +74,23 @@ func (t Trace) Push(fcnt uint32, reading []byte) bool {
 	last, changed, earlier, steps := t.parts()
 	if t.Known() {
 		t[gapAt] = byte(min(t.Gap(fcnt), 255))
-		for k := range changed {
-			if t[pushesAt] >= 7 {
-				earlier[k] = 0
-			}
-			earlier[k] |= changed[k]
-			changed[k] = differing(last[8*k:], reading[8*k:])
+		if t[pushesAt] >= 7 {
+			clear(earlier)
 		}
-		clear(steps)
-		eachStep(changed, len(steps), func(slot, i int) { steps[slot] = reading[i] - last[i] })
+		var set byteSet
+		for k := range changed {
+			differ := differing(last[8*k:], reading[8*k:])
+			earlier[k], changed[k] = earlier[k]|changed[k], differ
+			set.add(k, differ)
+		}
+		var space stepSpace
+		places := set.stepPlaces(space[:len(steps)])
+		for slot, i := range places {
+			steps[slot] = reading[i] - last[i]
+		}
+		for slot := len(places); slot < len(steps); slot++ {
+			steps[slot] = 0
+		}
 	}
 	if t[pushesAt] >= 7 {
 		t[pushesAt] = 3
@@ -109,29 +117,30 @@ func differing(a, b []byte) (set byte) {
 	return byte(tops >> 7 * 0x0102040810204080 >> 56)
 }
 
-// eachStep names the changed bytes whose steps are kept, and the slot of each.
+// A byteSet has a bit for each byte of a reading.
+type byteSet [(maxLen + 63) / 64]uint64
+
+// add takes the kth byte of a plane.
+func (s *byteSet) add(k int, bits byte) { s[k>>3] |= uint64(bits) << (k & 7 * 8) }
+
+// stepSpace has room for the slots of any trace's steps.
+type stepSpace [(maxLen + 3) / 4]uint8
+
+// stepPlaces fills some of the slots with the changed bytes whose steps are kept.
 // Clocks and totals lie at one end of a reading or the other, seldom in the middle.
 // With few changes, a byte may be named twice.
-func eachStep(changed []byte, slots int, visit func(slot, i int)) {
-	slot, words := 0, (len(changed)+7)/8
-	for w := range words {
-		for set := wordOf(changed, w); set != 0 && slot < slots-slots/3; set &= set - 1 {
-			visit(slot, 64*w+bits.TrailingZeros64(set))
-			slot++
+func (s *byteSet) stepPlaces(slots []uint8) []uint8 {
+	slot, first := 0, len(slots)-len(slots)/3
+	for w := 0; w < len(s) && slot < first; w++ {
+		for set := s[w]; set != 0 && slot < first; set, slot = set&(set-1), slot+1 {
+			slots[slot] = uint8(64*w + bits.TrailingZeros64(set))
 		}
 	}
-	for w := words - 1; w >= 0; w-- {
-		for set := wordOf(changed, w); set != 0 && slot < slots; slot++ {
+	for w := len(s) - 1; w >= 0; w-- {
+		for set := s[w]; set != 0 && slot < len(slots); slot++ {
 			top := bits.Len64(set) - 1
-			visit(slot, 64*w+top)
-			set &^= 1 << top
+			slots[slot], set = uint8(64*w+top), set&^(1<<(top&63))
 		}
 	}
-}
-
-func wordOf(plane []byte, w int) (word uint64) {
-	for k, b := range plane[8*w : min(8*w+8, len(plane))] {
-		word |= uint64(b) << (8 * k)
-	}
-	return word
+	return slots[:slot]
 }

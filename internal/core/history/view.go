@@ -44,11 +44,16 @@ func unpack(t Trace, space []byte) view {
 	copy(v.x, last)
 	step, activity := v.steps(), v.activity()
 	clear(step)
-	eachStep(changed, len(steps), func(slot, i int) {
-		if i < n {
+	var set byteSet
+	for k, bits := range changed {
+		set.add(k, bits)
+	}
+	var places stepSpace
+	for slot, i := range set.stepPlaces(places[:len(steps)]) {
+		if int(i) < n {
 			step[i] = steps[slot]
 		}
-	})
+	}
 	for k := range n / 8 {
 		binary.LittleEndian.PutUint64(activity[8*k:], bytesOf(changed[k])<<1|bytesOf(earlier[k]))
 	}

@@ -35,7 +35,8 @@ type delivery struct {
 type offer struct {
 	counters.Frame
 	entry.Proof
-	layout *frame.Layout
+	layout  *frame.Layout
+	profile frame.Profile // in which its session has sent it
 	// data is the frame as it was sent, and expected the reading that history foresaw, if that helped.
 	data, reports, expected []byte
 	pause                   record.Pause // that it has ended
@@ -107,7 +108,7 @@ func (d *delivery) deliver(o *offer) (record.Finding, counters.Receipt) {
 	}
 	fcnt, keys, lead := o.Frame.FCnt, d.keysFor(o, m), int32(o.Frame.FCnt-m.Next())
 	d.phy = o.layout.AppendPHYPayload(d.phy[:0], o.data, &keys, fcnt)
-	o.PHY = d.phy
+	o.PHY, o.profile = d.phy, o.layout.SentBy(&keys).Profile()
 	f := record.Finding{EUI: m.EUI(), Session: m.ID(), FCnt: fcnt, Frame: o.data}
 	receipt, reason := d.take(o, m)
 	if f.Reason = reason; receipt.First() {
@@ -130,7 +131,7 @@ func (d *delivery) deliver(o *offer) (record.Finding, counters.Receipt) {
 	if !receipt.First() {
 		f.Repeat = confirmed
 	}
-	d.events.Verified(m.Addr().NwkAddr(), &f, leader.Sent{Profile: o.layout.SentBy(&keys).Profile(), Version: keys.Version, PHY: d.phy, Reports: o.reports, Lead: lead}, confirmed, receipt.First())
+	d.events.Verified(m.Addr().NwkAddr(), &f, leader.Sent{Profile: o.profile, Version: keys.Version, PHY: d.phy, Reports: o.reports, Lead: lead}, confirmed, receipt.First())
 	if o.Rebuilt { // the search keeps this finding for later copies, a retransmission's among them
 		f.Repeat = confirmed
 	}
@@ -170,7 +171,7 @@ func (d *delivery) take(o *offer, m record.Session) (counters.Receipt, api.Reaso
 
 // appendReading is for a frame that has just got its counter, and whose standard form is in d.phy.
 func (d *delivery) appendReading(o *offer, m record.Session, keys *frame.Session) {
-	fcnt, profile := o.Frame.FCnt, o.layout.SentBy(keys).Profile()
+	fcnt, profile := o.Frame.FCnt, o.profile
 	if fcnt+1 == m.Next() { // a backlog says nothing of today's firmware
 		was, newProfile := m.Version(), d.sessions.NoteProfile(o.Session, profile)
 		if !profile.IsStandard() {

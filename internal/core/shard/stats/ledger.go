@@ -58,11 +58,18 @@ func (l ledger) unmark(fcnt uint32) {
 	*in &^= mask
 }
 
+// unmarkRun is unmark for so many counters from one on.
+func (l ledger) unmarkRun(from, count uint32) {
+	for count > 0 {
+		word, some := l[rescuedBitsAt+from%record.WindowBits/64*8:], min(count, 64-from%64)
+		le.PutUint64(word, le.Uint64(word)&^((1<<some-1)<<(from%64)))
+		from, count = from+some, count-some
+	}
+}
+
 func (l ledger) markRescued(fcnt uint32) {
 	if top := l.top(); fcnt+1 > top {
-		for i := range min(fcnt+1-top, record.WindowBits) {
-			l.unmark(top + i)
-		}
+		l.unmarkRun(top, min(fcnt+1-top, record.WindowBits))
 		l.setTop(fcnt + 1)
 	}
 	if in, mask := l.bit(fcnt); l.covers(fcnt) {

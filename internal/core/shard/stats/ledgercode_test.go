@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/internal/core/shard/table"
+
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 func FuzzLedgerCode(f *testing.F) {
@@ -28,4 +30,19 @@ func FuzzLedgerCode(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestARunOfRescuesIsUnmarkedAsEachWouldBe(t *testing.T) {
+	for from := range uint32(2 * record.WindowBits) {
+		for count := range uint32(record.WindowBits + 1) {
+			got := ledger(bytes.Repeat([]byte{0xff}, ledgerBytes))
+			want := ledger(bytes.Clone(got))
+			for i := range count {
+				want.unmark(from + i)
+			}
+			if got.unmarkRun(from, count); !bytes.Equal(got, want) {
+				t.Fatalf("%d from %d leave %x, want %x", count, from, got, want)
+			}
+		}
+	}
 }

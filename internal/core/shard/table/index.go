@@ -8,8 +8,12 @@ import (
 	"fernmoor.example/reweave/internal/hugepage"
 )
 
+// spareCells keep a small table's index mostly empty, for 32 KB at most. Such are the rings and accounts that each
+// reading visits, and taking a row out of a crowded index visits the rows of all the cells after it.
+func spareCells(rows int) int { return min(3*rows, 8192) }
+
 func (t *Table) reindex() {
-	t.index, t.free = hugepage.Make[uint32](64+t.rows/4*7), freeRows{}
+	t.index, t.free = hugepage.Make[uint32](64+t.rows/4*7+spareCells(t.rows)), freeRows{}
 	t.rowMask = 1<<bits.Len(uint(len(t.index))) - 1
 	var cells [WarmBatch]int
 	var entries [WarmBatch]uint32
@@ -59,13 +63,25 @@ func (t *Table) place(cell int, entry uint32) {
 // unlink empties a row's cell, and moves back the cells that a probe would then miss.
 func (t *Table) unlink(r Row) {
 	size := len(t.index)
+	after := func(cell int) int {
+		if cell+1 == size {
+			return 0
+		}
+		return cell + 1
+	}
+	way := func(from, to int) int {
+		if to < from {
+			return to - from + size
+		}
+		return to - from
+	}
 	hole, _ := t.probe(t.key(toRead(t, r)))
 	for t.index[hole]&t.rowMask != uint32(r+1) {
-		hole = (hole + 1) % size
+		hole = after(hole)
 	}
-	for cell := (hole + 1) % size; t.index[cell] != 0; cell = (cell + 1) % size {
+	for cell := after(hole); t.index[cell] != 0; cell = after(cell) {
 		home, _ := t.probe(t.key(toRead(t, Row(t.index[cell]&t.rowMask-1))))
-		if (cell-home+size)%size >= (cell-hole+size)%size {
+		if way(home, cell) >= way(hole, cell) {
 			t.index[hole], hole = t.index[cell], cell
 		}
 	}

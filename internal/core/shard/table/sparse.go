@@ -1,7 +1,6 @@
 package table
 
 import (
-	"bytes"
 	"math"
 	"math/bits"
 	"slices"
@@ -173,7 +172,14 @@ func (v *shortView) shorten(data []byte, whole bool) []byte {
 		v.short = v.code.Shorten(v.short[:0], data)
 		data = v.short
 	}
-	return bytes.TrimRight(data, "\x00")
+	return withoutZeros(data)
+}
+
+func withoutZeros(short []byte) []byte {
+	for len(short) > 0 && short[len(short)-1] == 0 {
+		short = short[:len(short)-1]
+	}
+	return short
 }
 
 // shortRows is the memory of a Sparse table.
@@ -218,8 +224,15 @@ func (s *shortRows) close() {
 // resize gives a page the slots with which it takes the least room.
 func (s *shortRows) resize(p *shortPage) {
 	s.forms.reset()
-	for i := range shortPageRows {
-		s.forms.add(s.shorten(s.find(p, byte(i))))
+	slots, spill, size, width := p.slots, p.spill, len(p.slots)/shortPageRows, len(s.opened)
+	for i := range uint(shortPageRows) {
+		if p.spilled[i/64]>>(i%64)&1 == 1 {
+			s.forms.add(s.shorten(spill[:width], true))
+			spill = spill[width:]
+		} else {
+			s.forms.add(withoutZeros(slots[:size]))
+		}
+		slots = slots[size:]
 	}
 	// A page changes only to save a sixteenth, or it would go to and fro.
 	if _, room := s.forms.bestSlots(len(s.opened)); room < (len(p.slots)+len(p.spill))*15/16 {

@@ -183,7 +183,7 @@ func (t *Table) Add(data []byte) Row {
 		r = t.Grow()
 	}
 	copy(t.Edit(r), data)
-	if t.rows*5 > len(t.index)*4 {
+	if t.rows*5 > (len(t.index)-spareCells(t.rows))*4 {
 		t.reindex()
 	} else {
 		t.link(r)
