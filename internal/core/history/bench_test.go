@@ -99,7 +99,7 @@ func BenchmarkIndex(b *testing.B) {
 			meter := i % *indexMeters
 			k := meter % len(next)
 			addr, key := sent{meter: meter}.session()
-			n.batch.Enter(n.models, Kind{Len: 40}, addr, key, next[k].fcnt, before[k], after[k])
+			n.scribe.Enter(Kind{Len: 40}, addr, keyStream(addr, key), next[k].fcnt, before[k], after[k])
 		}
 	})
 }

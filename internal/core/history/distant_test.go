@@ -51,9 +51,9 @@ func TestTheFirstMetersAfterAnOutageShowWhereTheOthersAre(t *testing.T) {
 	}
 	for _, s := range back[meters/2:] {
 		addr, key := s.session()
-		n.batch.Enter(n.models, s.kind(), addr, key, s.fcnt, nil, n.traces[s.meter])
+		n.scribe.Enter(s.kind(), addr, keyStream(addr, key), s.fcnt, nil, n.traces[s.meter])
 	}
-	n.batch.Flush()
+	n.scribe.Flush()
 	after, matched, found := n.foreseen(back[meters/2:])
 	if after > 0.8*before || matched < meters/2*99/100 || foundBefore > 0 || found < meters/2/2 {
 		t.Errorf("%.0f bits were unforeseen, and then %.0f; %d counters were found; %d senders were, and then %d", before, after, matched, foundBefore, found)

@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
 	"math/bits"
 	"slices"
@@ -14,7 +15,16 @@ type mask struct {
 	bytes []maskByte
 	count int // of bits
 	seed  uint64
+	words []maskWord // the same bits as bytes
 }
+
+// A maskWord lies within the reading, unless that is shorter than a word.
+type maskWord struct {
+	at   int
+	bits uint64
+}
+
+var le = binary.LittleEndian
 
 type maskByte struct{ at, bits byte }
 
@@ -41,6 +51,13 @@ func newMask(n int, chosen []int) *mask {
 		m.bytes[len(m.bytes)-1].bits |= 1 << (bit % 8)
 		m.seed = mix(m.seed + uint64(bit))
 	}
+	for _, b := range m.bytes {
+		if last := len(m.words) - 1; last < 0 || int(b.at) >= m.words[last].at+8 {
+			m.words = append(m.words, maskWord{at: min(int(b.at), max(n-8, 0))})
+		}
+		w := &m.words[len(m.words)-1]
+		w.bits |= uint64(b.bits) << (8 * (int(b.at) - w.at))
+	}
 	return m
 }
 
@@ -51,11 +68,21 @@ func mix(x uint64) uint64 {
 	return x ^ x>>31
 }
 
+func absorb(h, word uint64) uint64 {
+	hi, lo := bits.Mul64(h^word, 0x9e3779b97f4a7c15)
+	return hi ^ lo
+}
+
 // fingerprint hashes a cipher text's masked bits.
 func (m *mask) fingerprint(cipher []byte) uint64 {
+	var padded [8]byte
+	if len(cipher) < len(padded) {
+		copy(padded[:], cipher)
+		cipher = padded[:]
+	}
 	h := m.seed
-	for _, b := range m.bytes {
-		h = bits.RotateLeft64(h+uint64(cipher[b.at]&b.bits), 29) * 0x9e3779b97f4a7c15
+	for _, w := range m.words {
+		h = absorb(h, le.Uint64(cipher[w.at:])&w.bits)
 	}
 	return mix(h)
 }
@@ -138,6 +165,7 @@ func (m *Model) chooseMasks(had, used []*mask) []*mask {
 		m.masks, first = append(m.masks, best), best
 	}
 	m.chooseProbes()
+	m.writeRecipes()
 	return used
 }
 

@@ -35,7 +35,7 @@ type testLayout struct {
 	encode   func(h *home) []byte
 }
 
-var le, be = binary.LittleEndian, binary.BigEndian
+var be = binary.BigEndian
 
 func newHome(id int, layout *testLayout, seed uint64) *home {
 	r := rand.New(rand.NewPCG(seed, uint64(id)))

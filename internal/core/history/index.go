@@ -1,7 +1,6 @@
 package history
 
 import (
-	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,7 +15,7 @@ import (
 // more than a wrong prediction does.
 type Index struct {
 	table atomic.Pointer[table]
-	mu    sync.Mutex // for replacing the table, or its masks
+	mu    sync.Mutex // for replacing the table, which may take seconds
 }
 
 type table struct {
@@ -26,6 +25,7 @@ type table struct {
 	// annex, while there is one, takes the entries that the same bucket here has no room for.
 	annex   atomic.Pointer[buckets]
 	masks   atomic.Pointer[[]*maskUse] // replaced, never changed
+	mu      sync.Mutex                 // for that
 	entered atomic.Int64               // readings
 	wanted  atomic.Int64               // entries that they had use for
 }
@@ -36,13 +36,7 @@ type maskUse struct {
 	last atomic.Int64 // table.entered, when one last was
 }
 
-// A bucket is a cache line: 14 entries of 36 bits, the newest first. An entry is a
-// NwkAddr and 11 bits of the fingerprint, which are never all zero. Each has a word,
-// and a nibble in the last two.
 const (
-	bucketWords, bucketEntries = 16, 14
-	addrBits, checkBits        = 32 - frame.PrefixBits, 11
-
 	// metersPerBucket, at leastProbes each, leaves the table three quarters full.
 	metersPerBucket = 3.6
 	// roomyEntries, which take 480 MB, is how far the table grows for more probes than that.
@@ -154,7 +148,7 @@ func (ix *Index) QueriesOf(dst []Query, cipher func(n int) []byte, known frame.N
 func (ix *Index) Warm(queries []Query) {
 	for _, t := range ix.table.Load().storeys(new([2]buckets)) {
 		for _, q := range queries {
-			t.bucket(q.fingerprint).touch()
+			t.prefetch(q.fingerprint)
 		}
 	}
 }
@@ -164,12 +158,14 @@ func (ix *Index) Senders(dst []frame.NwkAddr, queries []Query) []frame.NwkAddr {
 	start := len(dst)
 	for _, t := range ix.table.Load().storeys(new([2]buckets)) {
 		for _, q := range queries {
-			b, want := t.bucket(q.fingerprint), entry(q.fingerprint, 0)
-			nibbles := b.nibbles()
-			for k := range bucketEntries {
-				e := b.entry(k, nibbles)
-				if addr := frame.NwkAddr(e ^ want); e>>addrBits == want>>addrBits && addr != q.known && !slices.Contains(dst[start:], addr) {
-					dst = append(dst, addr)
+			want := entry(q.fingerprint, 0)
+			for _, b := range t.of(q.fingerprint) {
+				nibbles := b.nibbles()
+				for k := range bucketEntries {
+					e := b.entry(k, nibbles)
+					if addr := frame.NwkAddr(e ^ want); e>>addrBits == want>>addrBits && addr != q.known && !slices.Contains(dst[start:], addr) {
+						dst = append(dst, addr)
+					}
 				}
 			}
 		}
@@ -178,15 +174,15 @@ func (ix *Index) Senders(dst []frame.NwkAddr, queries []Query) []frame.NwkAddr {
 }
 
 // use notes that entries are being made with a mask.
-func (ix *Index) use(t *table, m *mask, now int64) {
+func (t *table) use(m *mask, now int64) {
 	for _, u := range *t.masks.Load() {
 		if u.equal(m) {
 			u.last.Store(now)
 			return
 		}
 	}
-	ix.mu.Lock()
-	defer ix.mu.Unlock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	if masks := *t.masks.Load(); !slices.ContainsFunc(masks, func(u *maskUse) bool { return u.equal(m) }) {
 		u := &maskUse{mask: m}
 		u.last.Store(now)
@@ -196,11 +192,11 @@ func (ix *Index) use(t *table, m *mask, now int64) {
 
 // count adds to the readings entered, returns their number, and now and then
 // retires the masks that are out of use.
-func (ix *Index) count(t *table, readings int) int64 {
+func (t *table) count(readings int) int64 {
 	now, meters := t.entered.Add(int64(readings)), int64(t.meters)
 	if now%meters < int64(readings) {
-		ix.mu.Lock()
-		defer ix.mu.Unlock()
+		t.mu.Lock()
+		defer t.mu.Unlock()
 		t.masks.Store(new(slices.DeleteFunc(slices.Clone(*t.masks.Load()), func(u *maskUse) bool {
 			return now-u.last.Load() > maskLife*meters
 		})))
@@ -208,75 +204,14 @@ func (ix *Index) count(t *table, readings int) int64 {
 	return now
 }
 
-type bucket [bucketWords]uint32
-
-type buckets []uint32
-
-func (all buckets) bucket(fingerprint uint64) *bucket {
-	k, _ := bits.Mul64(fingerprint, uint64(len(all)/bucketWords))
-	return (*bucket)(all[k*bucketWords:])
-}
-
-func entry(fingerprint uint64, addr frame.NwkAddr) uint64 {
-	return max(fingerprint&(1<<checkBits-1), 1)<<addrBits | uint64(addr)
-}
-
-// touch starts to fetch the bucket, so that the misses of several overlap.
-func (b *bucket) touch() { atomic.LoadUint32(&b[0]) }
-
-func (b *bucket) nibbles() uint64 {
-	return uint64(atomic.LoadUint32(&b[bucketEntries])) | uint64(atomic.LoadUint32(&b[bucketEntries+1]))<<32
-}
-
-func (b *bucket) entry(k int, nibbles uint64) uint64 {
-	return uint64(atomic.LoadUint32(&b[k])) | nibbles>>(4*k)&15<<32
-}
-
-// find returns the slot of e, or -1.
-func (b *bucket) find(e, nibbles uint64) int {
-	for k := range bucketEntries {
-		if atomic.LoadUint32(&b[k]) == uint32(e) && nibbles>>(4*k)&15 == e>>32 {
-			return k
+// apply makes a change.
+func (t *table) apply(c change) {
+	e, annex := entry(c.fingerprint, c.addr), t.annex.Load()
+	if c.remove {
+		if !t.remove(c.fingerprint, e) && annex != nil {
+			annex.remove(c.fingerprint, e)
 		}
+	} else if ousted := t.insert(c.fingerprint, e); ousted != 0 && annex != nil {
+		annex.of(c.fingerprint)[0].insert(ousted)
 	}
-	return -1
-}
-
-func (b *bucket) setNibbles(old, nibbles uint64) {
-	if uint32(old) != uint32(nibbles) {
-		atomic.StoreUint32(&b[bucketEntries], uint32(nibbles))
-	}
-	if old>>32 != nibbles>>32 {
-		atomic.StoreUint32(&b[bucketEntries+1], uint32(nibbles>>32))
-	}
-}
-
-// insert puts e first, unless it is there. In a full bucket the oldest makes way, and is returned.
-func (b *bucket) insert(e uint64) (ousted uint64) {
-	nibbles := b.nibbles()
-	if b.find(e, nibbles) >= 0 {
-		return 0
-	}
-	hole := b.find(0, nibbles)
-	if hole < 0 {
-		hole = bucketEntries - 1
-		ousted = b.entry(hole, nibbles)
-	}
-	for k := hole; k > 0; k-- {
-		atomic.StoreUint32(&b[k], atomic.LoadUint32(&b[k-1]))
-	}
-	atomic.StoreUint32(&b[0], uint32(e))
-	moved := uint64(1)<<(4*hole+4) - 1
-	b.setNibbles(nibbles, nibbles&^moved|nibbles<<4&moved|e>>32)
-	return ousted
-}
-
-func (b *bucket) remove(e uint64) (found bool) {
-	nibbles := b.nibbles()
-	k := b.find(e, nibbles)
-	if k >= 0 {
-		atomic.StoreUint32(&b[k], 0)
-		b.setNibbles(nibbles, nibbles&^(15<<(4*k)))
-	}
-	return k >= 0
 }

@@ -54,6 +54,69 @@ func TestABucketKeepsTheNewestEntries(t *testing.T) {
 	})
 }
 
+func TestBothWaysLeaveABucketAlike(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for entries := uint64(2); entries < 60; entries++ {
+		var b, want bucket
+		for range 2000 {
+			k := 1 + random.Uint64N(entries)
+			e := k%16<<32 | k/3*0x9e3779b9&(1<<32-1) // some share their word, some their nibble, and some have a word of zeros
+			if got, want := b.roomFor(e), want.roomPortably(e); got != want {
+				t.Fatalf("the room for %x is %d, want %d", e, got, want)
+			}
+			if random.IntN(3) == 0 {
+				if got, want := b.remove(e), want.removePortably(e); got != want {
+					t.Fatalf("removing %x gave %t", e, got)
+				}
+			} else if got, want := b.insert(e), want.insertPortably(e); got != want {
+				t.Fatalf("inserting %x ousted %x, want %x", e, got, want)
+			}
+			if b != want {
+				t.Fatalf("after %x the bucket is %x, want %x", e, b, want)
+			}
+		}
+	}
+}
+
+// Meters send in turn, so the oldest entries are the next to be needed.
+func TestEntriesLastUntilTheirMetersSendAgain(t *testing.T) {
+	t.Parallel()
+	const meters, rounds = 20_000, 6
+	table, missing := newTable(meters, leastProbes), 0
+	of := func(meter, round, probe uint64) change {
+		return change{fingerprint: mix(meter<<16 | round<<8 | probe), addr: frame.NwkAddr(meter)}
+	}
+	for round := range uint64(rounds) {
+		for meter := range uint64(meters) {
+			for probe := range uint64(leastProbes) {
+				old := of(meter, round, probe)
+				if round > 0 && !table.remove(old.fingerprint, entry(old.fingerprint, old.addr)) {
+					missing++
+				}
+			}
+			for probe := range uint64(leastProbes) {
+				table.apply(of(meter, round+1, probe))
+			}
+		}
+	}
+	if share := float64(missing) / (meters * (rounds - 1) * leastProbes); share > 0.002 {
+		t.Errorf("%.3f of the entries had been ousted", share)
+	}
+}
+
+// A shard would stand still for as long as a large table takes to replace.
+func TestAScribeDoesNotWaitForANewTable(t *testing.T) {
+	f := newFleet(2, 100, shiftedLog)
+	n := trained(f, 1000)
+	n.index = NewIndex() // which knows no mask
+	n.scribe = NewScribe(n.models, n.index)
+	n.index.mu.Lock()
+	defer n.index.mu.Unlock()
+	if fill(n, f.send(90), leastMeters+1); n.index.entries() == 0 {
+		t.Error("nothing was entered")
+	}
+}
+
 func TestABurstFromTheAddressOnLeavesAFingerprint(t *testing.T) {
 	f := newFleet(1, 100, shiftedLog)
 	n := trained(f, 1000)
@@ -81,23 +144,22 @@ func TestEntriesAreReplacedAndRemoved(t *testing.T) {
 	before = n.index.entries()
 	for _, h := range f.homes {
 		addr, key := sent{meter: h.id}.session()
-		n.batch.Enter(n.models, Kind{Len: 40}, addr, key, h.fcnt, n.traces[h.id], nil)
+		n.scribe.Enter(Kind{Len: 40}, addr, keyStream(addr, key), h.fcnt, n.traces[h.id], nil)
 	}
-	n.batch.Flush()
+	n.scribe.Flush()
 	if removed := before - n.index.entries(); removed < 280 {
 		t.Errorf("removing 100 meters removed %d entries", removed)
 	}
 }
 
-// Every replica does this for every reading, and what it would leave behind is the meter's round keys.
+// Every replica does this for every reading.
 func TestEnteringAMeterMakesNoGarbage(t *testing.T) {
 	f := newFleet(2, 100, shiftedLog)
 	n, s := trained(f, 1000), f.send(1)[0]
 	addr, key := s.session()
-	ofCipher := testing.AllocsPerRun(200, func() { (&frame.Session{}).KeyStream(1) }) // none, unless it is the library's
-	got := testing.AllocsPerRun(200, func() { n.batch.Enter(n.models, s.kind(), addr, key, s.fcnt, nil, n.traces[s.meter]) })
-	if got != ofCipher {
-		t.Errorf("it allocates %v times; want %v", got, ofCipher)
+	keys := keyStream(addr, key)
+	if got := testing.AllocsPerRun(200, func() { n.scribe.Enter(s.kind(), addr, keys, s.fcnt, nil, n.traces[s.meter]) }); got != 0 {
+		t.Errorf("it allocates %v times", got)
 	}
 }
 
@@ -108,9 +170,9 @@ func fill(n *testNode, next []sent, meters int) {
 		trace := n.traces[s.meter]
 		s.meter = meter
 		addr, key := s.session()
-		n.batch.Enter(n.models, s.kind(), addr, key, s.fcnt, nil, trace)
+		n.scribe.Enter(s.kind(), addr, keyStream(addr, key), s.fcnt, nil, trace)
 	}
-	n.batch.Flush()
+	n.scribe.Flush()
 }
 
 // hitRates returns the share of fill's meters that are found, and the false hits of a look-up.
@@ -144,7 +206,7 @@ func TestAFullIndexFindsItsMetersAndFewOthers(t *testing.T) {
 	n.play(slices.Concat(stale, f.send(500)))
 	next := f.send(90)
 	fill(n, next, meters)
-	if found, others := hitRates(n, next, meters); found < 0.97 || others > 0.025 {
+	if found, others := hitRates(n, next, meters); found < 0.99 || others > 0.03 {
 		t.Errorf("%.3f of senders were found, and %.3f others a look-up", found, others)
 	}
 }
@@ -169,9 +231,9 @@ func TestMetersThatOftenGoUnheardGetMoreEntriesIfThereIsRoom(t *testing.T) {
 func TestAnUnusedMaskIsRetired(t *testing.T) {
 	ix := NewIndex()
 	table, old, current := ix.table.Load(), newMask(5, []int{1}), newMask(5, []int{2})
-	ix.use(table, old, 0)
+	table.use(old, 0)
 	for round := 1; round <= maskLife+1; round++ {
-		ix.use(table, current, ix.count(table, table.meters))
+		table.use(current, table.count(table.meters))
 		if masks := *table.masks.Load(); (len(masks) == 1) != (round > maskLife) {
 			t.Fatalf("%d masks after %d rounds", len(masks), round)
 		}

@@ -113,13 +113,6 @@ func (ls *leaps) likeliest() []leap {
 	return nil
 }
 
-func (ms *Models) leapsOf(kind Kind) []leap {
-	if l := ms.find(kind); l != nil {
-		return l.leaps.likeliest()
-	}
-	return nil
-}
-
 // Leaping reports whether a refill gives some meters entries for a leap, beside their usual ones.
 func (ms *Models) Leaping() bool {
 	for _, l := range *ms.learners.Load() {

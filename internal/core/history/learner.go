@@ -68,18 +68,10 @@ func lotOf(meter uint64, fcnt uint32) lot { return lot(mix(mix(meter) + uint64(f
 // draw is even between 0 and stride.
 func (l lot) draw(stride uint32) float64 { return float64(l>>32) / (1 << 32) * float64(stride) }
 
-// skip reports whether offer would only count a reading, in a kind that has no family.
-// It counts one in many for them all, since every core that applies a log comes here.
-func (l *learner) skip(meter uint64, fcnt uint32) bool {
-	const countedFor = 16
-	lot := lotOf(meter, fcnt)
-	if lot.draw(l.strideAfter(l.offered.Load())) < 1 {
-		return false
-	}
-	if lot%countedFor == 0 {
-		l.offered.Add(countedFor)
-	}
-	return true
+// passesOver reports whether offer would only count a reading, after so many that are not counted yet.
+func (l *learner) passesOver(meter uint64, fcnt, uncounted uint32) bool {
+	draw := lotOf(meter, fcnt).draw(l.strideAfter(l.offered.Load() + uncounted + 1))
+	return draw >= maxRarity || draw >= 1 && l.family.Load() == nil
 }
 
 func (l *learner) offer(meter uint64, t Trace, fcnt uint32, reading []byte, overtaken bool) {

@@ -13,8 +13,13 @@ type Model struct {
 	// masks are the bits that make fingerprints, the better first. There may be none.
 	masks  []*mask
 	probes []probe
-	gaps   [maxProbes + 1]float64 // see gapShares
-	bits   float32                // the mean surprise of a reading
+	// recipes has one for each probe, and anyGap one for each sketch and mask.
+	recipes           []recipe
+	anyGap            [len(sketchPeriods)][]recipe
+	probesNeedChanges bool
+
+	gaps [maxProbes + 1]float64 // see gapShares
+	bits float32                // the mean surprise of a reading
 	// distant is its kind's, unless it is distant itself.
 	distant distant
 }

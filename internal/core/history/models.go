@@ -110,19 +110,6 @@ func (ms *Models) offer(kind Kind, meter uint64, t Trace, fcnt uint32, reading [
 	return l
 }
 
-// Skip reports whether neither Learn nor the Index has any use for a reading, which then
-// counts as offered. That is so for all but a sample of an unpredictable kind's. It takes no lock.
-func (ms *Models) Skip(kind Kind, meter uint64, t Trace, fcnt uint32) bool {
-	switch l := ms.find(kind); {
-	case l != nil && l.family.Load() != nil:
-		return false
-	case !t.Known():
-		return true
-	default:
-		return l != nil && l.skip(meter, fcnt)
-	}
-}
-
 // fits reports whether t holds a reading of this kind's length.
 func (k Kind) fits(t Trace) bool {
 	return t.Known() && k.Len >= 1 && k.Len <= maxLen && len(t) == TraceSize(k.Len)

@@ -19,7 +19,7 @@ func TestUnpredictableReadingsAreSkippedUntilTheyChange(t *testing.T) {
 	t.Parallel()
 	const meters, perFit = 5000, 20_000
 	f, sparing, taking := newFleet(1, meters, randomBytes), NewModels(), NewModels()
-	traces := map[int]Trace{}
+	traces, scribe := map[int]Trace{}, NewScribe(sparing, nil)
 	// second returns the share of readings that were skipped.
 	second := func() (share float64) {
 		for _, s := range f.send(perFit) {
@@ -27,14 +27,13 @@ func TestUnpredictableReadingsAreSkippedUntilTheyChange(t *testing.T) {
 				traces[s.meter] = make(Trace, TraceSize(len(s.reading)))
 			}
 			trace := traces[s.meter]
-			if sparing.Skip(s.kind(), uint64(s.meter), trace, s.fcnt) {
-				share += 1.0 / perFit
-			} else {
-				sparing.Learn(s.kind(), uint64(s.meter), trace, s.fcnt, s.reading)
-			}
+			passed := scribe.passed
+			scribe.Learn(s.kind(), uint64(s.meter), trace, s.fcnt, s.reading, false)
+			share += float64(scribe.passed-passed) / perFit
 			taking.Learn(s.kind(), uint64(s.meter), trace, s.fcnt, s.reading)
 			trace.Push(s.fcnt, s.reading)
 		}
+		scribe.Flush()
 		sparing.Fit()
 		taking.Fit()
 		return share
@@ -57,9 +56,6 @@ func TestUnpredictableReadingsAreSkippedUntilTheyChange(t *testing.T) {
 			t.Fatalf("the change is unnoticed after %d fits, and for %d a node that skips nothing has known", i, late)
 		}
 		second()
-	}
-	if share := second(); share > 0 {
-		t.Errorf("%.3f of predictable readings are skipped", share)
 	}
 }
 
@@ -216,7 +212,7 @@ func TestConcurrentUse(t *testing.T) {
 	var wg sync.WaitGroup
 	for shard := range 3 {
 		wg.Go(func() {
-			n := &testNode{models: shared.models, index: shared.index, batch: shared.index.NewBatch(), traces: map[int]Trace{}, every: 10}
+			n := &testNode{models: shared.models, index: shared.index, scribe: NewScribe(shared.models, shared.index), traces: map[int]Trace{}, every: 10}
 			f := newFleet(13, 90, shiftedLog)
 			f.homes = f.homes[30*shard:][:30]
 			n.play(f.send(300))

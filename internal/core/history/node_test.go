@@ -39,7 +39,7 @@ func (s sent) cipher() []byte {
 type testNode struct {
 	models    *Models
 	index     *Index
-	batch     *Batch
+	scribe    *Scribe
 	traces    map[int]Trace
 	every     int // readings between calls of Fit
 	delivered int
@@ -48,7 +48,7 @@ type testNode struct {
 
 func newNode() *testNode {
 	n := &testNode{models: NewModels(), index: NewIndex(), traces: map[int]Trace{}, every: 10}
-	n.batch = n.index.NewBatch()
+	n.scribe = NewScribe(n.models, n.index)
 	return n
 }
 
@@ -58,11 +58,11 @@ func (n *testNode) deliver(s sent) {
 	}
 	t := n.traces[s.meter]
 	before := slices.Clone(t)
-	n.models.Learn(s.kind(), uint64(s.meter), t, s.fcnt, s.reading)
+	n.scribe.Learn(s.kind(), uint64(s.meter), t, s.fcnt, s.reading, false)
 	if t.Push(s.fcnt, s.reading) {
 		addr, key := s.session()
-		n.batch.Enter(n.models, s.kind(), addr, key, s.fcnt, before, t)
-		n.batch.Flush()
+		n.scribe.Enter(s.kind(), addr, keyStream(addr, key), s.fcnt, before, t)
+		n.scribe.Flush()
 	}
 	n.delivered++
 	if n.delivered%n.every == 0 && n.models.Fit() {

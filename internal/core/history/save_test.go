@@ -38,9 +38,9 @@ func TestModelsAndIndexOutlastARestart(t *testing.T) {
 	for _, h := range f.homes {
 		s := sent{meter: h.id, reading: n.traces[h.id].Last()}
 		addr, key := s.session()
-		n.batch.Enter(n.models, s.kind(), addr, key, h.fcnt+1, nil, n.traces[h.id])
+		n.scribe.Enter(s.kind(), addr, keyStream(addr, key), h.fcnt+1, nil, n.traces[h.id])
 	}
-	n.batch.Flush()
+	n.scribe.Flush()
 	var got, want score
 	for _, s := range f.send(90) {
 		n.ask(&got, s)

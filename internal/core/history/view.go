@@ -38,10 +38,24 @@ type viewSpace [perByte*maxLen + perReading]byte
 
 // unpack returns t's view, with its features in space.
 func unpack(t Trace, space []byte) view {
-	last, changed, earlier, steps := t.parts()
-	n := len(last)
-	v := view{n: n, x: space[:featureCount(n)]}
+	v := glance(t, space)
+	v.addChanges(t)
+	return v
+}
+
+// glance is unpack, but leaves out the steps and the activity.
+func glance(t Trace, space []byte) view {
+	last := t.Last()
+	v := view{n: len(last), x: space[:featureCount(len(last))]}
 	copy(v.x, last)
+	v.x[perByte*v.n+lastGapFeature] = t[gapAt]
+	return v
+}
+
+// addChanges completes a glance at t.
+func (v *view) addChanges(t Trace) {
+	_, changed, earlier, steps := t.parts()
+	n := v.n
 	step, activity := v.steps(), v.activity()
 	clear(step)
 	var set byteSet
@@ -60,8 +74,6 @@ func unpack(t Trace, space []byte) view {
 	for i := n &^ 7; i < n; i++ {
 		activity[i] = changed[i/8]>>(i%8)&1<<1 | earlier[i/8]>>(i%8)&1
 	}
-	v.x[perByte*n+lastGapFeature] = t[gapAt]
-	return v
 }
 
 // bytesOf returns a word with each bit of b in a byte of its own.

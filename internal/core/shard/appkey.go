@@ -121,13 +121,13 @@ func (d *delivery) decrypt(keys *frame.Session, fcnt uint32) (u frame.Uplink, fi
 		return u, d.fingerprint[:]
 	}
 	port := u.Header.Port
-	stream := keys.KeyStream(port)
+	d.stream = *keys.KeyStream(port)
 	d.payload = append(d.payload[:0], u.Payload...)
-	stream.XOR(d.payload, fcnt)
+	d.stream.XOR(d.payload, fcnt)
 	u.Payload = d.payload
 	d.fingerprint = frame.Fingerprint{}
 	if !frame.UsesNwkSKey(port) {
-		d.fingerprint = stream.Fingerprint()
+		d.fingerprint = d.stream.Fingerprint()
 	}
 	return u, d.fingerprint[:]
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/entry"
@@ -69,6 +70,8 @@ func (s *State) apply(data []byte) error {
 		if len(ops) == 0 {
 			s.delivery.arrivals.Take(&s.delivery.arrived)
 			s.resolveErasures()
+			s.delivery.stream = frame.KeyStream{}
+			s.teaching.flush()
 			return nil
 		}
 	}

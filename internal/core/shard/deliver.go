@@ -27,6 +27,7 @@ type delivery struct {
 	// Scratch.
 	record, phy, payload []byte
 	fingerprint          frame.Fingerprint
+	stream               frame.KeyStream // that has decrypted payload
 	ahead                table.Prefetch
 	arrived              arrivals.Batch
 }
@@ -196,7 +197,11 @@ func (d *delivery) appendReading(o *offer, m record.Session, keys *frame.Session
 	air := stats.AirtimeOf(o.layout, len(d.phy), o.reports)
 	d.totals.CountReading(air, o.Rebuilt)
 	if !encrypted {
-		memory{d.parts}.remember(o.Session, m, &uplink, o.Kept)
+		stream := &d.stream
+		if keys.AppSKey != m.AppSKey() {
+			stream = nil
+		}
+		memory{d.parts}.remember(o.Session, m, &uplink, stream, o.Kept)
 	}
 	d.accounts.CountReading(o.Session, fcnt, o.reports, air, o.Rebuilt, d.clock)
 	if uplink.Header.Confirmed {

@@ -33,10 +33,11 @@ func hourlyLog(meter, hour uint32) []byte {
 // nodeHistory is a node's models and index of senders.
 type nodeHistory struct {
 	models *history.Models
-	batch  *history.Batch
+	scribe *history.Scribe
 }
 
-func (n nodeHistory) Learn(l *Lesson)                 { l.Teach(n.models, n.batch) }
+func (n nodeHistory) Learn(l *Lesson)                 { l.Teach(n.scribe) }
+func (n nodeHistory) Flush()                          { n.scribe.Flush() }
 func (n nodeHistory) Predicts(kind history.Kind) bool { return n.models.Predicts(kind) }
 
 // BenchmarkFollow times a follower that applies each meter's next reading, in random order: alone, and with the upkeep of history.
@@ -53,7 +54,7 @@ func BenchmarkFollow(b *testing.B) {
 			r, format, random := &rig{t: b}, frame.Default(), rand.New(rand.NewPCG(1, 2))
 			node, index := nodeHistory{models: history.NewModels()}, history.NewIndex()
 			index.Reserve(2_000_000) // far larger than the cache
-			node.batch = index.NewBatch()
+			node.scribe = history.NewScribe(node.models, index)
 			state := New(format, new(countingFeed), new(countingFeed))
 			state.SetLearner(node)
 			l := NewLeader(state, 0, 0, leader.Settings{

@@ -14,13 +14,13 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
-// Lesson is a training sample: a meter's trace, with all that models and the index of senders need of it.
+// Lesson is a change of a meter's trace, with all that models and the index of senders need of it. It points into the shard.
 type Lesson struct {
-	Kind   history.Kind
-	Meter  uint64
-	Addr   frame.DevAddr
-	AppKey frame.Key
-	FCnt   uint32
+	Kind  history.Kind
+	Meter uint64
+	Addr  frame.DevAddr
+	Keys  *frame.KeyStream // of its AppSKey
+	FCnt  uint32
 	// After holds the reading with counter FCnt, and Before is the nearest trace without it.
 	// Before is nil in a lesson that only recalls a trace, and After in one that only withdraws one.
 	Before, After history.Trace
@@ -31,14 +31,10 @@ type Lesson struct {
 }
 
 // Teach gives the lesson to a node's models and its index of senders.
-func (l *Lesson) Teach(models *history.Models, index *history.Batch) {
+func (l *Lesson) Teach(scribe *history.Scribe) {
 	before, after := l.Before, l.After
-	switch {
-	case before == nil || after == nil:
-	case l.Overtaken:
-		models.LearnOvertaken(l.Kind, l.Meter, before, l.FCnt, after.Last())
-	default:
-		models.Learn(l.Kind, l.Meter, before, l.FCnt, after.Last())
+	if before != nil && after != nil {
+		scribe.Learn(l.Kind, l.Meter, before, l.FCnt, after.Last(), l.Overtaken)
 	}
 	if l.BeforeStays {
 		before = history.Trace{} // nil would stand for a refill
@@ -46,12 +42,14 @@ func (l *Lesson) Teach(models *history.Models, index *history.Batch) {
 	if l.AfterEnds {
 		after = nil
 	}
-	index.Enter(models, l.Kind, l.Addr, &l.AppKey, l.FCnt, before, after)
+	scribe.Enter(l.Kind, l.Addr, l.Keys, l.FCnt, before, after)
 }
 
-// Learner takes the lessons that a State puts out. It must copy them, and never wait.
+// Learner takes the lessons that a State puts out, on its goroutine. It must not keep them, and never wait.
 type Learner interface {
 	Learn(*Lesson)
+	// Flush follows the lessons of each entry, and of each call of Recall.
+	Flush()
 	// Predicts reports whether a kind's readings are worth bookmarks.
 	Predicts(history.Kind) bool
 }
@@ -73,16 +71,32 @@ type memory struct{ *parts }
 // teaching is its state, which is not replicated.
 type teaching struct {
 	learner Learner // may be nil
-	lesson  Lesson  // scratch
+
+	// Scratch.
+	lesson Lesson
+	keys   frame.KeyStream
 }
 
+// flush also forgets the last key, whose meter may be erased.
+func (t *teaching) flush() {
+	if t.keys = (frame.KeyStream{}); t.learner != nil {
+		t.learner.Flush()
+	}
+}
+
+// teach makes the lesson's keys, unless it has them.
 func (d memory) teach(kind history.Kind, m record.Session, fcnt uint32, l *Lesson) {
-	l.Kind, l.Meter, l.Addr, l.AppKey, l.FCnt = kind, m.EUI(), m.Addr(), m.AppSKey(), fcnt
+	l.Kind, l.Meter, l.Addr, l.FCnt = kind, m.EUI(), m.Addr(), fcnt
+	if l.Keys == nil {
+		const anyAppPort = 1
+		d.teaching.keys = *(&frame.Session{Addr: m.Addr(), AppSKey: m.AppSKey()}).KeyStream(anyAppPort)
+		l.Keys = &d.teaching.keys
+	}
 	d.teaching.learner.Learn(l)
 }
 
-// remember adds a delivered reading to its meter's history.
-func (d memory) remember(r table.Row, m record.Session, u *frame.Uplink, wasKept bool) {
+// remember adds a delivered reading to its meter's history. keys have decrypted it, or are nil if those are not its session's any more.
+func (d memory) remember(r table.Row, m record.Session, u *frame.Uplink, keys *frame.KeyStream, wasKept bool) {
 	kind, ok := d.sessions.Ways().TraceKind(m, len(u.Payload))
 	if !ok || record.LacksAppSKey(m) || !d.belongsInTrace(r, m, u, kind) {
 		return
@@ -92,7 +106,7 @@ func (d memory) remember(r table.Row, m record.Session, u *frame.Uplink, wasKept
 		clear(trace) // its counter's low bits only seem to lie ahead
 	}
 	l := &d.teaching.lesson
-	l.Before, l.After, l.BeforeStays, l.AfterEnds = append(l.Before[:0], trace...), trace, false, false
+	l.Before, l.After, l.Keys, l.BeforeStays, l.AfterEnds = append(l.Before[:0], trace...), trace, keys, false, false
 	if l.Overtaken = !trace.Push(u.FCnt, u.Payload); d.teaching.learner == nil {
 		return
 	}
@@ -191,6 +205,8 @@ func (d memory) inherit(put *control.Put) {
 // Recall gives the learner about count more traces from a place on, bookmarks included, for an index that
 // must be filled afresh. It reports false once it has given all.
 func (s *State) Recall(at *stats.TracePlace, count int) (more bool) {
+	defer s.teaching.flush()
+	l := new(Lesson)
 	for ; count > 0; count-- {
 		place, ok := s.traces.Next(at)
 		if !ok {
@@ -202,9 +218,11 @@ func (s *State) Recall(at *stats.TracePlace, count int) (more bool) {
 		}
 		m := s.sessions.At(owner)
 		if kind, ok := s.sessions.Ways().TraceKind(m, readingLen); ok {
-			memory{&s.parts}.teach(kind, m, m.Next()-1, &Lesson{After: trace})
+			*l = Lesson{After: trace}
+			memory{&s.parts}.teach(kind, m, m.Next()-1, l)
 			for _, bookmark := range s.bookmarks.Of(m.ID(), len(trace)) {
-				memory{&s.parts}.teach(kind, m, m.Next()-1, &Lesson{After: bookmark, BeforeStays: true}) // which makes no entries for a leap
+				l.After, l.BeforeStays = bookmark, true // which makes no entries for a leap
+				memory{&s.parts}.teach(kind, m, m.Next()-1, l)
 				count--
 			}
 		}

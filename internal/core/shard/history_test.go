@@ -25,6 +25,8 @@ func (ls *lessonList) Learn(l *Lesson) {
 	*ls = append(*ls, kept)
 }
 
+func (*lessonList) Flush() {}
+
 func (*lessonList) Predicts(history.Kind) bool { return true }
 
 // recalled returns each meter's last reading, a few traces at a time.
@@ -56,6 +58,29 @@ func TestOnlyDeliveredReadingsTeach(t *testing.T) {
 	r.offer(r.heard(m, 8, 0))
 	if len(lessons) != 3 || lessons[0].Before.Known() || !lessons[1].Overtaken || !bytes.Equal(lessons[2].Before.Last(), payload(5, 0)) || !bytes.Equal(lessons[2].After.Last(), payload(8, 0)) {
 		t.Errorf("the lessons are %+v", lessons)
+	}
+}
+
+// keysOfLessons has the fingerprint of each lesson's keys.
+type keysOfLessons struct {
+	lessonList
+	keys []frame.Fingerprint
+}
+
+func (k *keysOfLessons) Learn(l *Lesson) { k.keys = append(k.keys, l.Keys.Fingerprint()) }
+
+func TestLessonsHaveTheirMetersKeys(t *testing.T) {
+	r, got := newRig(t), new(keysOfLessons)
+	r.state.SetLearner(got)
+	var want []frame.Fingerprint
+	for i, profile := range []frame.Profile{frame.Lean, frame.Full, frame.Plain} {
+		m := newMeter(uint64(1+i), profile, 0)
+		r.put(m)
+		r.offer(r.heard(m, 3, 0))
+		want = append(want, m.session.AppSKey.Fingerprint())
+	}
+	if r.state.Recall(new(stats.TracePlace), 10); !slices.Equal(got.keys, slices.Concat(want, want)) {
+		t.Errorf("the readings and then the refill had %v, want %v", got.keys, want)
 	}
 }
 

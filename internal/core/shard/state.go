@@ -155,6 +155,7 @@ func (s *State) SetArrivals(a *arrivals.Table) { s.delivery.arrivals = a }
 // ended. Call it every second or so. It changes nothing that is replicated.
 func (s *State) ShrinkToFit() {
 	s.bookmarks.Expire(s.clock)
+	s.teaching.flush()
 	for _, t := range s.tables() {
 		t.ShrinkToFit()
 	}

@@ -1,8 +1,8 @@
 // Package historian keeps a node's models of readings, and its index of senders,
 // up to date with the shards that it holds.
 //
-// Shards only queue their lessons, so none of this is in the way of an
-// acknowledgement. If the historian falls behind, it reads the traces again later.
+// Each replica samples its readings and changes the index as it applies them. The historian
+// fits the models, sizes the index, and has the traces read again when that must be filled afresh.
 package historian
 
 import (
@@ -21,10 +21,8 @@ import (
 )
 
 const (
-	studyEvery = 50 * time.Millisecond
-	fitEvery   = time.Second
-	// yieldAfter is long enough that most rounds never yield, which would wake another thread.
-	yieldAfter = time.Millisecond
+	lookEvery = 50 * time.Millisecond // for a refill to do, or for spare time
+	fitEvery  = time.Second
 	// recallEvery paces a node's refill, at a million traces a second.
 	recallEvery = time.Millisecond
 )
@@ -40,8 +38,6 @@ type Config struct {
 	Borrow func(context.Context) ([]byte, error)
 	// Erased, if set, returns the meters of which the models must have no sample.
 	Erased func() []uint64
-	// Workers is how many cores it may use while it is behind.
-	Workers int
 	// Busy reports whether the node needs its CPU for reports and searches. A refill then waits.
 	Busy func() bool
 	// Starting, if set, reports whether it needs its CPU to start its shards. The first fit, which takes seconds, then waits.
@@ -57,11 +53,11 @@ type Historian struct {
 	Index  *history.Index
 
 	cfg      Config
-	learned  atomic.Uint64 // readings
+	learned  atomic.Bool // since the models were saved
 	predicts atomic.Bool
 
-	mu     sync.Mutex
-	queues []*Queue // never changed in place
+	mu    sync.Mutex
+	links []*Link // never changed in place
 }
 
 // New returns a historian that knows nothing until it runs.
@@ -70,40 +66,42 @@ func New(cfg Config) *Historian {
 	return &Historian{Models: history.NewModels(), Index: history.NewIndex(), cfg: cfg}
 }
 
-// Attach starts to take one replica's lessons, beginning with all its traces.
-func (h *Historian) Attach(q *Queue) {
-	q.models.Store(h.Models)
-	q.refill()
+// Attach starts to learn from one replica, beginning with all its traces.
+func (h *Historian) Attach(l *Link) {
+	l.historian.Store(h)
+	l.refill()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.queues = append(slices.Clip(h.queues), q)
+	h.links = append(slices.Clip(h.links), l)
 }
 
 // Detach forgets a replica that has gone. Its entries in the index age out.
-func (h *Historian) Detach(q *Queue) {
+func (h *Historian) Detach(l *Link) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.queues = slices.DeleteFunc(slices.Clone(h.queues), func(other *Queue) bool { return other == q })
+	h.links = slices.DeleteFunc(slices.Clone(h.links), func(other *Link) bool { return other == l })
 }
 
-func (h *Historian) attached() []*Queue {
+func (h *Historian) attached() []*Link {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.queues
+	return h.links
 }
 
 // Predicts reports whether any readings have proved predictable.
 func (h *Historian) Predicts() bool { return h.predicts.Load() }
 
 // Replicas returns how many the node has of shards that are not sealed.
-func (h *Historian) Replicas() int { return h.countLive(func(*Queue) bool { return true }) }
+func (h *Historian) Replicas() int { return h.countLive(func(*Link) bool { return true }) }
 
-// Indexed returns how many of those have nearly all their senders in the index.
-func (h *Historian) Indexed() int { return h.countLive((*Queue).covered) }
+// Indexed returns how many of those have all their senders in the index.
+func (h *Historian) Indexed() int {
+	return h.countLive(func(l *Link) bool { return !l.refilling.Load() })
+}
 
-func (h *Historian) countLive(counts func(*Queue) bool) (replicas int) {
-	for _, q := range h.attached() {
-		if !q.sealed.Load() && counts(q) {
+func (h *Historian) countLive(counts func(*Link) bool) (replicas int) {
+	for _, l := range h.attached() {
+		if !l.sealed.Load() && counts(l) {
 			replicas++
 		}
 	}
@@ -112,46 +110,30 @@ func (h *Historian) countLive(counts func(*Queue) bool) (replicas int) {
 
 // Indexing reports whether some senders have yet to be entered in the index.
 func (h *Historian) Indexing() bool {
-	return h.Predicts() && slices.ContainsFunc(h.attached(), func(q *Queue) bool { return q.refilling.Load() })
+	return h.Predicts() && slices.ContainsFunc(h.attached(), func(l *Link) bool { return l.refilling.Load() })
 }
 
 // Run works until ctx ends.
 func (h *Historian) Run(ctx context.Context) {
 	tasks := loop.NewGroup(h.cfg.Process)
-	workers := max(1, h.cfg.Workers)
-	for worker := range workers {
-		tasks.Go(func() { h.study(ctx, worker, workers) })
-	}
+	tasks.Go(func() { h.recall(ctx) })
 	tasks.Go(func() { h.fit(ctx) })
 	tasks.Go(func() { h.keepModels(ctx) })
 	_ = tasks.Wait() // none of them fails
 }
 
-// study takes the lessons of one worker's share of the shards, in turn.
-func (h *Historian) study(ctx context.Context, worker, workers int) {
-	batch, taken := h.Index.NewBatch(), lessons{}
-	for ticker := loop.NewTicker(h.cfg.Process, studyEvery); h.await(ctx, ticker); {
-		recall, began := h.Predicts() && !h.cfg.Busy(), h.cfg.Process.Now()
-		for queues, at := h.attached(), worker; at < len(queues); at += workers {
-			q := queues[at]
-			q.swap(&taken)
-			if recall {
-				q.recallSome()
+// recall carries out the refills.
+func (h *Historian) recall(ctx context.Context) {
+	for ticker := loop.NewTicker(h.cfg.Process, lookEvery); h.await(ctx, ticker); {
+		if h.Predicts() && !h.cfg.Busy() {
+			for _, l := range h.attached() {
+				l.recallSome()
 			}
-			for i := range taken.items {
-				taken.items[i].Teach(h.Models, batch)
-			}
-			batch.Flush()
-			if now := h.cfg.Process.Now(); now-began > yieldAfter { // the clean path may need this core
-				h.cfg.Process.Wait(ctx, nil, 0)
-				began = h.cfg.Process.Now()
-			}
-			h.learned.Add(uint64(len(taken.items)))
 		}
 	}
 }
 
-// await waits between two rounds of study, and reports whether ctx lives.
+// await waits between two rounds of recall, and reports whether ctx lives.
 func (h *Historian) await(ctx context.Context, usual *loop.Ticker) bool {
 	if !h.Indexing() {
 		return usual.Wait(ctx, nil)
@@ -162,7 +144,7 @@ func (h *Historian) await(ctx context.Context, usual *loop.Ticker) bool {
 // rest returns the time between two rounds of a refill. Each round takes a few traces
 // of every replica, so a node with fewer and larger ones refills with more rounds.
 func (h *Historian) rest() time.Duration {
-	return min(max(time.Duration(len(h.attached()))*recallEvery, studyEvery/5), studyEvery)
+	return min(max(time.Duration(len(h.attached()))*recallEvery, lookEvery/5), lookEvery)
 }
 
 // fit renews the models, and sizes the index.
@@ -180,9 +162,9 @@ func (h *Historian) fit(ctx context.Context) {
 			h.predicts.Store(true)
 		}
 		var sessions, traces, extra int
-		for _, q := range h.attached() {
-			q.count()
-			sessions, traces, extra = sessions+int(q.sessions.Load()), traces+int(q.traces.Load()), extra+int(q.bookmarks.Load())
+		for _, l := range h.attached() {
+			l.count()
+			sessions, traces, extra = sessions+int(l.sessions.Load()), traces+int(l.traces.Load()), extra+int(l.bookmarks.Load())
 		}
 		if !h.Predicts() { // so there is nothing to enter
 			continue
@@ -190,8 +172,8 @@ func (h *Historian) fit(ctx context.Context) {
 		resized := h.Index.Reserve(indexSize(sessions, traces))
 		if h.Index.Lodge(extra, h.Models.Leaping()) || resized || refill {
 			h.cfg.Logger.Info("filling the index of senders afresh", "new_fingerprints", refill, "traces", traces)
-			for _, q := range h.attached() {
-				q.refill()
+			for _, l := range h.attached() {
+				l.refill()
 			}
 		}
 	}
@@ -199,9 +181,9 @@ func (h *Historian) fit(ctx context.Context) {
 
 // repay books a fit piece by piece, so that no other work waits for all of it. It reports whether ctx lives.
 func (h *Historian) repay(ctx context.Context, worked time.Duration) bool {
-	for ; worked > 0 && h.cfg.Spare != nil; worked -= studyEvery {
-		for ticket := h.cfg.Spare.Book(min(worked, studyEvery)); !h.cfg.Spare.Due(ticket); {
-			if !loop.Sleep(ctx, h.cfg.Process, studyEvery) {
+	for ; worked > 0 && h.cfg.Spare != nil; worked -= lookEvery {
+		for ticket := h.cfg.Spare.Book(min(worked, lookEvery)); !h.cfg.Spare.Due(ticket); {
+			if !loop.Sleep(ctx, h.cfg.Process, lookEvery) {
 				return false
 			}
 		}

@@ -27,7 +27,7 @@ func lesson(meter uint64) *shard.Lesson {
 	before := slices.Clone(trace)
 	reading[7]++
 	trace.Push(2, reading)
-	return &shard.Lesson{Kind: kind, Meter: meter, FCnt: 2, Before: before, After: trace}
+	return &shard.Lesson{Kind: kind, Meter: meter, Addr: frame.DevAddr(meter), Keys: (&frame.Session{Addr: frame.DevAddr(meter)}).KeyStream(kind.Port), FCnt: 2, Before: before, After: trace}
 }
 
 func noPeer(context.Context) ([]byte, error) { return nil, errors.New("no peer") }
@@ -37,11 +37,13 @@ func live(t *testing.T, cfg Config, lessons int) (h *Historian, predicts bool) {
 	cfg.Busy, cfg.Logger = func() bool { return false }, slog.New(slog.DiscardHandler)
 	synctest.Test(t, func(t *testing.T) {
 		h = New(cfg)
-		q := NewQueue(func(func(*shard.State)) bool { return false })
-		h.Attach(q)
+		link := NewLink(func(func(*shard.State)) bool { return false })
+		h.Attach(link)
+		learner := link.NewLearner()
 		for meter := range lessons {
-			q.Learn(lesson(uint64(meter)))
+			learner.Learn(lesson(uint64(meter)))
 		}
+		learner.Flush()
 		ctx, stop := context.WithTimeout(t.Context(), 5*time.Second)
 		defer stop()
 		h.Run(ctx)
@@ -68,84 +70,66 @@ func TestModelsOutlastARestartAndAnEmptyDisk(t *testing.T) {
 	}
 }
 
-func TestAFullQueueNeverWaitsAndAsksForARefill(t *testing.T) {
-	for sessions, room := range map[int64]int{0: leastRoom, 6_000_000: 20_000} {
-		q := NewQueue(nil)
-		q.sessions.Store(sessions)
-		for meter := range uint64(room + 1) {
-			if q.refilling.Load() {
-				t.Fatalf("%d sessions: a refill after %d lessons", sessions, meter)
-			}
-			q.Learn(lesson(meter))
+func TestARushLeavesEverySenderInTheIndex(t *testing.T) {
+	t.Parallel()
+	const meters = 20_000
+	h, _ := live(t, Config{Path: filepath.Join(t.TempDir(), "models"), Borrow: noPeer}, 300)
+	link := NewLink(nil)
+	h.Attach(link)
+	learner, found := link.NewLearner(), 0
+	for meter := range uint64(meters) {
+		learner.Learn(lesson(meter))
+	}
+	learner.Flush()
+	for meter := range uint64(meters) {
+		l := lesson(meter)
+		next := slices.Clone(l.After.Last())
+		next[7]++
+		l.Keys.XOR(next, l.FCnt+1)
+		if slices.Contains(h.Index.Senders(nil, h.Index.Queries(nil, next, meters)), l.Addr.NwkAddr()) {
+			found++
 		}
-		if len(q.waiting.items) != room || !q.refilling.Load() {
-			t.Errorf("%d sessions: %d lessons wait, and refilling is %v", sessions, len(q.waiting.items), q.refilling.Load())
-		}
+	}
+	if found < meters*99/100 {
+		t.Errorf("%d of %d senders were found", found, meters)
 	}
 }
 
-func TestAFewLostLessonsLeaveAReplicaIndexed(t *testing.T) {
+func TestAReplicaIsIndexedOnceItsRefillHasEnded(t *testing.T) {
 	state := shard.New(frame.Default(), nil, nil)
-	h, q := New(Config{}), NewQueue(func(visit func(*shard.State)) bool {
+	h, link := New(Config{}), NewLink(func(visit func(*shard.State)) bool {
 		visit(state)
 		return true
 	})
 	h.predicts.Store(true)
-	h.Attach(q)
-	q.traces.Store(800)
-	learn := func(lessons uint64) func() {
-		return func() {
-			q.models.Store(nil) // so that none is skipped
-			for meter := range lessons {
-				q.Learn(lesson(meter))
-			}
-		}
-	}
+	h.Attach(link)
 	for i, step := range []struct {
-		do       func()
-		indexed  int
-		indexing bool
-	}{{func() {}, 0, true}, {q.recallSome, 1, false}, {learn(leastRoom + 100), 1, true}, {learn(1), 0, true}, {q.recallSome, 1, false}} {
+		do      func()
+		indexed int
+	}{{func() {}, 0}, {link.recallSome, 1}, {link.refill, 0}, {link.recallSome, 1}} {
 		step.do()
-		if h.Indexed() != step.indexed || h.Indexing() != step.indexing {
+		if h.Indexed() != step.indexed || h.Indexing() != (step.indexed == 0) {
 			t.Errorf("after step %d, %d replicas are indexed, and indexing is %t", i, h.Indexed(), h.Indexing())
 		}
 	}
 }
 
-func TestAFirstReadingOfAKindWithNoModelIsNotQueued(t *testing.T) {
-	q, first := NewQueue(nil), lesson(1)
-	New(Config{}).Attach(q)
-	clear(first.Before)
-	q.Learn(first)
-	if len(q.waiting.items) > 0 {
-		t.Error("it waits")
-	}
-}
-
-func TestTracesAreRecalledOnlyOnceSomeCanBePredicted(t *testing.T) {
+func TestTracesAreRecalledOnlyOnceSomeCanBePredictedAndTheNodeHasTime(t *testing.T) {
 	t.Parallel()
-	for _, predicts := range []bool{false, true} {
-		h, recalled := New(Config{Busy: func() bool { return false }}), false
-		h.predicts.Store(predicts)
-		ctx, stop := context.WithCancel(t.Context())
-		h.Attach(NewQueue(func(func(*shard.State)) bool {
-			recalled = true
-			return false
-		}))
-		marker := NewQueue(func(func(*shard.State)) bool { return false })
-		marker.Learn(lesson(1))
-		h.Attach(marker)
-		go func() {
+	for _, c := range []struct{ predicts, busy bool }{{false, false}, {true, false}, {true, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			h, recalled := New(Config{Busy: func() bool { return c.busy }}), false
+			h.predicts.Store(c.predicts)
+			h.Attach(NewLink(func(func(*shard.State)) bool {
+				recalled = true
+				return false
+			}))
+			ctx, stop := context.WithTimeout(t.Context(), time.Second)
 			defer stop()
-			for h.learned.Load() == 0 { // until a whole round is over
-				time.Sleep(time.Millisecond)
+			if h.recall(ctx); recalled != (c.predicts && !c.busy) {
+				t.Errorf("%+v: recalled is %v", c, recalled)
 			}
-		}()
-		h.study(ctx, 0, 1)
-		if recalled != predicts {
-			t.Errorf("predicts is %v, and recalled %v", predicts, recalled)
-		}
+		})
 	}
 }
 
@@ -154,7 +138,7 @@ func TestFewLargeReplicasRefillAsFastAsManySmall(t *testing.T) {
 		h := New(Config{})
 		h.predicts.Store(true)
 		for range replicas {
-			h.Attach(NewQueue(nil))
+			h.Attach(NewLink(nil))
 		}
 		if rate := float64(replicas*recallAtOnce) / h.rest().Seconds(); rate < 0.9e6 || rate > 1.1e6 {
 			t.Errorf("%d replicas give %.0f traces a second", replicas, rate)
@@ -165,10 +149,10 @@ func TestFewLargeReplicasRefillAsFastAsManySmall(t *testing.T) {
 func TestAFleetThatCannotBePredictedGetsNoIndex(t *testing.T) {
 	t.Parallel()
 	h := New(Config{Logger: slog.New(slog.DiscardHandler)})
-	q := NewQueue(func(func(*shard.State)) bool { return false })
-	q.sessions.Store(1 << 20)
-	q.traces.Store(1 << 20)
-	h.Attach(q)
+	link := NewLink(func(func(*shard.State)) bool { return false })
+	link.sessions.Store(1 << 20)
+	link.traces.Store(1 << 20)
+	h.Attach(link)
 	small := h.Index.Bytes()
 	ctx, stop := context.WithTimeout(t.Context(), 2*fitEvery)
 	defer stop()
@@ -184,9 +168,9 @@ func TestAFitIsRepaidInSpareTimeWithoutHoldingUpOtherWork(t *testing.T) {
 		h, repaid := New(Config{Spare: &gauge.Spare}), false
 		go func() { repaid = h.repay(t.Context(), 500*time.Millisecond) }()
 		var other admit.Ticket
-		for now := studyEvery; now < 15*time.Second; now += studyEvery {
+		for now := lookEvery; now < 15*time.Second; now += lookEvery {
 			gauge.Update(admit.Signals{Now: now, CPUWait: time.Second}) // which leaves a twentieth of a core
-			time.Sleep(studyEvery)
+			time.Sleep(lookEvery)
 			synctest.Wait()
 			switch {
 			case now == 3*time.Second:

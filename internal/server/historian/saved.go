@@ -28,11 +28,10 @@ func (h *Historian) keepModels(ctx context.Context) {
 	}
 	for !h.borrow(ctx) && loop.Sleep(ctx, h.cfg.Process, borrowEvery) { //nolint:revive // the work is in the condition
 	}
-	for last, running := uint64(0), true; running; {
+	for running := true; running; {
 		running = loop.Sleep(ctx, h.cfg.Process, saveEvery)
 		forgot := h.cfg.Erased != nil && h.Models.Forget(h.cfg.Erased()) // each time, since a peer's models may have brought some
-		if learned := h.learned.Load(); learned != last || forgot {
-			last = learned
+		if h.learned.Swap(false) || forgot {
 			if err := h.save(); err != nil {
 				h.cfg.Logger.Warn("cannot save the models of readings", "error", err)
 			}

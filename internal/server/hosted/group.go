@@ -60,7 +60,7 @@ type Group struct {
 
 func (h *Group) close() {
 	if h.Shard != nil {
-		h.env.Historian.Detach(h.Shard.lessons)
+		h.env.Historian.Detach(h.Shard.history)
 		h.Shard.closeFeeds()
 	}
 }

@@ -59,7 +59,7 @@ func startLone(t *testing.T, cfg Config) *lone {
 		Process: cfg.Process, Mesh: mesh.New(mesh.Config{Process: cfg.Process}), Self: 1, Topology: cfg.Layout.Get,
 		Accept: func(r routing.Request, group int) bool { return l.Accept(r, group, false) },
 	})
-	cfg.Historian = historian.New(historian.Config{FS: cfg.FS, Workers: 1, Process: cfg.Process, Path: filepath.Join(cfg.Dir, "models"), Logger: cfg.Logger})
+	cfg.Historian = historian.New(historian.Config{FS: cfg.FS, Process: cfg.Process, Path: filepath.Join(cfg.Dir, "models"), Logger: cfg.Logger})
 	cfg.Pool = search.New(search.Config{Format: cfg.Format, Shards: cfg.Router.Map, Node: 1, Workers: 1, MaxBytes: 1 << 20, Now: cfg.Process.Now, Wake: func() {}, Dropped: func() {},
 		Level: func() admit.Level { return admit.Calm }})
 	l.Set = must(Open(cfg, replica.Config{Transport: noPeers{}}))

@@ -100,7 +100,7 @@ func (set *Set) newGroup(number int) *Group {
 
 func (set *Set) add(h *Group) {
 	if h.Shard != nil {
-		set.env.Historian.Attach(h.Shard.lessons)
+		set.env.Historian.Attach(h.Shard.history)
 	}
 	set.groups[h.number].Store(h)
 	for end := set.end.Load(); int(end) <= h.number && !set.end.CompareAndSwap(end, int32(h.number)+1); {

@@ -56,7 +56,7 @@ type Shard struct {
 	purges uint64    // erased.List.Purges, as of the tables' file
 
 	state     *shard.State
-	lessons   *historian.Queue // safe for concurrent use
+	history   *historian.Link // safe for concurrent use
 	appliedAt time.Duration
 	inherited time.Duration // see noteInherited
 	ages      ages
@@ -84,7 +84,7 @@ func newShard(h *Group) *Shard {
 	on.Packing, on.Needed = pack.KeyedVerdicts{Packing: pack.VerdictPacking, Format: env.Format}, nil
 	on.History = func() (from, asked uint64) { return s.unexpired().Verdicts, s.copiedRoom().verdicts }
 	s.Verdicts = feed.New(filepath.Join(dir, "verdicts"), on)
-	s.lessons = historian.NewQueue(s.Visit)
+	s.history = historian.NewLink(s.Visit)
 	s.copier = env.spare.NewBorrower()
 	timed := vfs.Timed{FS: s.copier, Process: env.Process, Reads: &s.reads}
 	s.tables, s.archives = tablefile.New(s.copier, env.tablesDir(h.number)), newArchives(timed, env.Dir, h.number)
@@ -110,7 +110,7 @@ func (s *Shard) attach(state *shard.State) *shard.State {
 	state.KeepIn(s.kept)
 	state.ArchiveInto(s.tombstones)
 	shard.ChillInto(state, s.cold)
-	state.SetLearner(s.lessons)
+	state.SetLearner(s.history.NewLearner())
 	state.SetArrivals(s.env.Arrivals)
 	shard.NoteSetbacksIn(state, &s.trend.Setbacks)
 	return state

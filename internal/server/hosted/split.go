@@ -138,7 +138,7 @@ func (set *Set) countLive() {
 		if s.Children() == nil {
 			live++
 		} else if !s.retired.Swap(true) {
-			set.env.Historian.Detach(s.lessons)
+			set.env.Historian.Detach(s.history)
 		}
 	}
 	set.env.shardsHere.Store(int32(live))

@@ -82,7 +82,7 @@ func (n *Node) Open() (err error) {
 	n.openFront()
 	others := &peers.Peers{Self: n.ID, Process: n.Process, Mesh: n.mesh, Router: n.router, Connect: n.Network.Peer}
 	models := historian.New(historian.Config{
-		FS: n.FS, Workers: n.searchWorkers(), Process: n.Process, Path: filepath.Join(n.Dir, "models"), Borrow: others.FullestModels, Logger: n.Logger,
+		FS: n.FS, Process: n.Process, Path: filepath.Join(n.Dir, "models"), Borrow: others.FullestModels, Logger: n.Logger,
 		Busy: n.atLeast(admit.Defer), Spare: n.intake.Spare(),
 		Starting: func() bool { return n.WithoutModels || n.watcher.Assessment().Mustering },
 		Erased:   func() []uint64 { return n.replicas.ErasedMeters() },

@@ -19,7 +19,7 @@ type fleetHistory struct {
 	meters *meters
 	models *history.Models
 	index  *history.Index
-	batch  *history.Batch
+	scribe *history.Scribe
 
 	learnt, fitted int // readings that followed another: in all, and at the last fit
 	// outOfOrder and fittedOutOfOrder are the same, for those that passed several counters or came behind.
@@ -34,7 +34,7 @@ const leastIndex = 1 << 16
 func newHistory(ms *meters) *fleetHistory {
 	h := &fleetHistory{meters: ms, models: history.NewModels(), index: history.NewIndex()}
 	h.index.Reserve(max(len(ms.listed), leastIndex))
-	h.batch = h.index.NewBatch()
+	h.scribe = history.NewScribe(h.models, h.index)
 	return h
 }
 
@@ -51,8 +51,11 @@ func (h *fleetHistory) Learn(l *shard.Lesson) {
 	case l.Before == nil && len(h.meters.listed) < leastIndex:
 		h.recalled = append(h.recalled, shard.Lesson{Kind: l.Kind, After: slices.Clone(l.After)})
 	}
-	l.Teach(h.models, h.batch)
+	l.Teach(h.scribe)
 }
+
+// Flush implements shard.Learner.
+func (h *fleetHistory) Flush() { h.scribe.Flush() }
 
 // Predicts implements shard.Learner.
 func (h *fleetHistory) Predicts(kind history.Kind) bool { return h.models.Predicts(kind) }
@@ -81,9 +84,10 @@ func (h *fleetHistory) fit(shards []*replica) {
 	for index, n := uint32(0), len(h.meters.listed); n < leastIndex && len(h.recalled) > 0; index++ {
 		if h.meters.byIndex[index] == nil {
 			like, s := &h.recalled[n%len(h.recalled)], h.meters.fleet.Session(index)
-			h.batch.Enter(h.models, like.Kind, s.Addr, &s.AppSKey, sim.FirstCounter(h.meters.fleet.Seed, index), nil, like.After)
+			h.scribe.Enter(like.Kind, s.Addr, s.KeyStream(s.Usual.Port), sim.FirstCounter(h.meters.fleet.Seed, index), nil, like.After)
 			n++
 		}
 	}
 	h.recalled = nil
+	h.Flush()
 }

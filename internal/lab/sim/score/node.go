@@ -265,7 +265,6 @@ func (n *node) sendResolution(number int, resolution *control.Resolution) {
 }
 
 func (n *node) seek(stray *control.Stray) (referred bool) {
-	n.history.batch.Flush()
 	for _, addr := range search.Addresses(n.history.index, n.meters.lengths, stray.Report) {
 		stray.Sender = uint32(addr)
 		n.sendReferral(stray)

@@ -1,0 +1,114 @@
+package historian
+
+import (
+	"sync/atomic"
+
+	"fernmoor.example/reweave/internal/core/history"
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/stats"
+)
+
+// recallAtOnce traces hold up a shard for about 300 µs.
+const recallAtOnce = 1024
+
+// Link joins one replica to the historian.
+type Link struct {
+	visit     func(func(*shard.State)) bool
+	historian atomic.Pointer[Historian] // nil until it is attached
+
+	sessions, traces, bookmarks atomic.Int64
+	sealed                      atomic.Bool // its meters have gone to its children
+	// stale is set while a refill has yet to begin, and refilling until it has ended.
+	stale, refilling, recalling atomic.Bool
+
+	// These belong to the state's goroutine.
+	place   stats.TracePlace
+	walking bool
+	seen    *shard.State
+}
+
+// NewLink returns one that is not attached. Visit must run its argument soon, on the
+// goroutine that owns the replica's state, or else report false.
+func NewLink(visit func(func(*shard.State)) bool) *Link { return &Link{visit: visit} }
+
+// NewLearner returns one for a state of the replica's. It learns nothing until the link is attached.
+func (l *Link) NewLearner() shard.Learner { return &learner{link: l} }
+
+type learner struct {
+	link    *Link
+	scribe  *history.Scribe
+	learned bool // since the last flush
+}
+
+func (l *learner) Learn(lesson *shard.Lesson) {
+	if l.scribe == nil {
+		h := l.link.historian.Load()
+		if h == nil {
+			return
+		}
+		l.scribe = history.NewScribe(h.Models, h.Index)
+	}
+	lesson.Teach(l.scribe)
+	l.learned = true
+}
+
+func (l *learner) Flush() {
+	if l.learned {
+		l.scribe.Flush()
+		if h := l.link.historian.Load(); !h.learned.Load() { // every core comes here
+			h.learned.Store(true)
+		}
+		l.learned = false
+	}
+}
+
+func (l *learner) Predicts(kind history.Kind) bool {
+	h := l.link.historian.Load()
+	return h != nil && h.Models.Predicts(kind)
+}
+
+// refill has all the replica's traces entered in the index.
+func (l *Link) refill() {
+	l.stale.Store(true)
+	l.refilling.Store(true)
+}
+
+// recallSome asks for the next few traces of a refill. A walk that is under way
+// goes on to its end, so that frequent refills cannot starve the last traces.
+func (l *Link) recallSome() {
+	if !l.refilling.Load() || l.recalling.Swap(true) {
+		return
+	}
+	asked := l.visit(func(state *shard.State) {
+		defer l.recalling.Store(false)
+		if !l.walking {
+			l.stale.Store(false)
+			l.place = stats.TracePlace{}
+		}
+		l.walking = state.Recall(&l.place, recallAtOnce)
+		if !l.walking && !l.stale.Load() {
+			l.refilling.Store(false)
+			if l.stale.Load() { // a refill was asked for just now
+				l.refilling.Store(true)
+			}
+		}
+	})
+	if !asked {
+		l.recalling.Store(false)
+	}
+}
+
+// count asks for the replica's size, and notices if a snapshot has replaced its state.
+func (l *Link) count() {
+	l.visit(func(state *shard.State) {
+		if l.seen != nil && l.seen != state {
+			l.refill()
+		}
+		l.seen = state
+		l.sealed.Store(len(state.Children()) > 0)
+		l.sessions.Store(int64(state.Totals().Sessions))
+		traces, bookmarks := state.Traces()
+		l.traces.Store(int64(traces))
+		l.bookmarks.Store(int64(bookmarks))
+	})
+}
