@@ -13,11 +13,11 @@ Only 413 taught the forwarder a limit. Behind a firewall that answers 403 above 
 | Try a larger size again after a fixed time | One chance 500 at two readings would hold a large fleet to single readings for that time. |
 | **A batch that is larger than any taken goes alone. It was too large if its half is taken at once, or if it ends in doubt. A larger size is tried again after a hundred times as many readings, and twice as many after each refusal** | It needs no clock, and bounds the share in doubt. Asking for the half at once also tells a limit on size from one on rate, which refuses both. |
 
-The script now gets all 3,000 readings, with two refused requests. A receiver that answers 429 with a `Retry-After` of over 5 s to large batches is still served slowly, by the older rule of halving.
+The script now gets all 3,000 readings, with two refused requests. A second tester (a model) found that a `Retry-After` of 5 s or more hid the limit, since the half was tried only after a wait on the same connection. It is now tried after any wait in which nothing was taken.
 
 ## PostgreSQL
 
-- **Settings.** pgx shows neither the merged settings nor a hook for unknown ones, so `settings.go` reads the string, the service and the environment again, for just those that it handles. Dropping them would have been shorter, but `requirepeer`, `requiressl`, `ssl_min_protocol_version` and `gssencmode=require` add safety. The test asks `psql` about each case, and demands the same outcome.
+- **Settings.** pgx shows neither the merged settings nor a hook for unknown ones, so `settings.go` reads the string, the service and the environment again, for just those that it handles. Dropping them would have been shorter, but `requirepeer`, `requiressl`, `ssl_min_protocol_version` and `gssencmode=require` add safety. The test asks `psql` about each case, and demands the same outcome. That tester tried 80 more forms, and the forwarder refused 11 that `psql` takes, each with a clear message. Among them are a `TRUSTED CERTIFICATE` root, keys in PBES1 or with SHA-512, a negative `connect_timeout`, and abstract sockets.
 - **Closed views.** Failing softly in each query would abort its transaction, so each connection asks once which rights it lacks. The guard against `pg_restore` cannot simply go, since the owner's triggers would miss rows. Without its view, readings wait only when the tables themselves show a dump: new oids, a missing key, or rows that are older than their key.
 - **JIT.** Every transaction of the programs turns it off, and so do the manual's statements that have no bound on time. The script's job fell from 38 s to 0.8 s.
 

@@ -5,9 +5,9 @@
 **Fix.** From level 7, a call that finds no room asks every shard for the lengths of its live sessions, and has the topology retire the others. That reads every row, so it is done only at the limit.
 
 - The right list needs its length before the wrong ones are free. So a call that gives a registered meter a new length may go eight past the limit.
-- An agent takes a node's list only if it is longer than its own, and drops damaged frames of other lengths. So the topology keeps the retired ones for stations, and only the nodes' search forgets them.
+- An agent takes a node's list only if it is longer than its own, and drops damaged frames of other lengths. So the topology keeps the retired ones for stations.
 - A call may be about to store a length that another retires. Both look again afterwards, so the later one restores it.
-- A cold session's length can be retired. Its intact frames are kept all the same, and its return adds the length again.
+- The nodes go on searching them too. At first they did not, and a tester (a model) lost all 16 damaged frames of disabled or removed meters whose length had been retired. No shard knows its cold sessions' lengths without reading the disk. The price is that noise can build tables for retired lengths, as `noise-builds-unused-tables` says.
 
 **Also considered.** With no limit there would be nothing to free, but noise builds repair's tables for each length, and 16 long ones have taken 3.7 GB. A command to forget lengths would leave the operator to know which no meter has.
 

@@ -12,7 +12,7 @@ import (
 	"fernmoor.example/reweave/internal/core/levels"
 )
 
-// MaxLengths bounds a cluster's reading lengths, since repair keeps tables for each.
+// MaxLengths bounds the reading lengths that a cluster's live sessions have, since repair keeps tables for each.
 const MaxLengths = 32
 
 // spareLengths are for the right list after a wrong one, whose lengths are in use until it has been stored.
@@ -25,8 +25,8 @@ func ReadingBytes(t *api.Topology) []uint32 {
 	return all
 }
 
-// Lengths is ReadingBytes, as package frame wants it.
-func Lengths(t *api.Topology) frame.Lengths { return frame.LengthsOf(ReadingBytes(t)) }
+// Lengths are those whose frames are searched. A retired one stays among them, since a disabled or removed meter's backlog may still have it.
+func Lengths(t *api.Topology) frame.Lengths { return frame.LengthsOf(ReadingBytesEver(t)) }
 
 // ReadingBytesEver returns the retired ones too. It only ever grows.
 func ReadingBytesEver(t *api.Topology) []uint32 {

@@ -134,7 +134,8 @@ func (c *conn) deliver(ctx context.Context, batch []*forward.Item) error {
 // deliverStart returns the answer to a batch, or to its start. It gives up rather than wait long for a busy receiver.
 // A batch was too large if its first half is taken just after it was turned down. One that is in doubt cannot be put to that test.
 func (c *conn) deliverStart(ctx context.Context, batch []*forward.Item) answer {
-	giveBackAt, waited := time.Now().Add(forward.TrustedFor), false
+	giveBackAt := time.Now().Add(forward.TrustedFor)
+	waited := time.Now().UnixNano() >= c.quietTill.Load() && c.tookAt.Load() <= c.busyAt.Load() // as long as it asked, and nothing has been taken since
 	a := c.offer(ctx, batch)
 	for a.busyFor > 0 && a.busyFor < time.Until(giveBackAt) && sleep(ctx, a.busyFor) == nil {
 		a, waited = c.offer(ctx, batch), true

@@ -51,6 +51,7 @@ type Receiver struct {
 	sizes     sizes
 	quietTill atomic.Int64 // Unix nanoseconds, as the receiver has asked
 	tookAt    atomic.Int64 // the same, when it last took readings
+	busyAt    atomic.Int64 // the same, when it last asked for quiet
 	// resumed is the size of the next connection's batches, or nil unless the last was refused. An empty batch would then take the
 	// one request that a limit on their rate allows, and a single reading would waste it.
 	resumed atomic.Pointer[int]
@@ -136,7 +137,10 @@ func (r *Receiver) Connect(ctx context.Context) (forward.Conn, error) {
 	return &conn{Receiver: r}, nil
 }
 
-func (r *Receiver) keepQuiet(d time.Duration) { r.quietTill.Store(time.Now().Add(d).UnixNano()) }
+func (r *Receiver) keepQuiet(d time.Duration) {
+	r.busyAt.Store(time.Now().UnixNano())
+	r.quietTill.Store(time.Now().Add(d).UnixNano())
+}
 
 func (r *Receiver) awaitTurn(ctx context.Context) error {
 	return sleep(ctx, time.Until(time.Unix(0, r.quietTill.Load())))

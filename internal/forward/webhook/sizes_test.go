@@ -17,11 +17,12 @@ import (
 
 // picky turns down the requests that are too large for it.
 type picky struct {
-	status   int
-	mu       sync.Mutex
-	most     size
-	requests int
-	taken    map[uint32]int
+	status     int
+	retryAfter string
+	mu         sync.Mutex
+	most       size
+	requests   int
+	taken      map[uint32]int
 }
 
 func (p *picky) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -38,6 +39,7 @@ func (p *picky) RoundTrip(r *http.Request) (*http.Response, error) {
 	} else if p.status == 0 {
 		return nil, io.ErrUnexpectedEOF
 	} else {
+		w.Header().Set("Retry-After", p.retryAfter)
 		w.WriteHeader(p.status)
 	}
 	return w.Result(), nil
@@ -101,6 +103,14 @@ func TestBatchesKeepToASizeThatIsTakenHoweverLargerOnesAreTurnedDown(t *testing.
 			}
 		}
 	}
+}
+
+func TestASizeIsLearntFromAReceiverThatAsksForLongWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if rests, _ := drain(t, through(&picky{status: http.StatusTooManyRequests, retryAfter: "7", most: size{20, 1 << 20}}, false), 3000); rests > 2 {
+			t.Errorf("it rested %d times", rests)
+		}
+	})
 }
 
 func TestBatchesGrowAgainOnceALimitIsLifted(t *testing.T) {

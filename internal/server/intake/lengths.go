@@ -6,12 +6,12 @@ import "fernmoor.example/reweave/frame"
 // and then only Config.Format's is known.
 type lengths struct {
 	frame.Lengths
-	readingBytes []uint32 // for stations
+	readingBytes []uint32
 }
 
-// SetLengths says which reading lengths are in use, and tells every station if the list of all that ever were has grown.
-func (in *Intake) SetLengths(inUse, readingBytes []uint32) {
-	before := in.lengths.Swap(&lengths{frame.LengthsOf(inUse), readingBytes})
+// SetLengths says which reading lengths have ever been in use, and tells every station if the list has grown.
+func (in *Intake) SetLengths(readingBytes []uint32) {
+	before := in.lengths.Swap(&lengths{frame.LengthsOf(readingBytes), readingBytes})
 	if len(readingBytes) > len(before.readingBytes) {
 		for _, s := range *in.streams.Load() {
 			s.tellLengths()

@@ -18,6 +18,6 @@ func (n Node) FollowFormats(ctx context.Context) {
 // UseFormats tells the search, the intake and so the stations of the lengths in use, and the intake which shards are shut.
 func (n Node) UseFormats(top *api.Topology) {
 	n.Pool.SetLongest(topology.LongestFormat(top))
-	n.Intake.SetLengths(topology.ReadingBytes(top), topology.ReadingBytesEver(top))
+	n.Intake.SetLengths(topology.ReadingBytesEver(top))
 	n.Intake.FollowRecovery(top)
 }
