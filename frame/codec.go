@@ -135,10 +135,10 @@ func (l *Layout) verifyPlain(frame []byte, s *Session, fcnt uint32) bool {
 // HasForm reports whether an intact frame can be read as session s sends its frames.
 // That needs no key. If it cannot, Verify fails for every key, and is no tag trial.
 func (l *Layout) HasForm(frame []byte, s *Session) bool {
-	if l = l.SentBy(s); l.profile != Full {
+	if l = l.SentBy(s); l.profile != Full || s.Form == 0 {
 		return true
 	}
-	_, ok := l.trailer(frame, s.Form)
+	_, ok := l.trailer(l.residues(frame), s.Form)
 	return ok
 }
 

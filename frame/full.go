@@ -169,13 +169,16 @@ func (l *Layout) split(s cargoSplit) *Layout {
 func (l *Layout) whole() *Layout { return l.code.format.full.whole() }
 
 // residues returns those of the cargo's last bytes, with the very last in the low byte.
-func (l *Layout) residues(frame []byte) (residues uint64) {
+func (l *Layout) residues(frame []byte) uint64 {
 	var space [MaxSize]byte
 	l, frame = l.whole(), l.sized(frame)
-	cargo := l.reading.gather(space[:0], frame)
-	from := max(0, l.readingLen-MaxFill-1)
-	crc := newCargoCRC(l.NwkAddr(frame), l.tagBits.number(frame)).over(cargo[:from])
-	for _, b := range cargo[from:l.readingLen] {
+	return residuesOf(l.NwkAddr(frame), l.tagBits.number(frame), l.reading.gather(space[:0], frame))
+}
+
+func residuesOf(addr NwkAddr, tag uint64, cargo []byte) (residues uint64) {
+	from := max(0, len(cargo)-MaxFill-1)
+	crc := newCargoCRC(addr, tag).over(cargo[:from])
+	for _, b := range cargo[from:] {
 		residues, crc = residues<<8|uint64(b^byte(crc)), crc.after(b)
 	}
 	return residues
@@ -188,12 +191,8 @@ type trailer struct {
 	residues   int  // the check bytes, and any control byte
 }
 
-// trailer reads a frame in some form, and reports whether it has that form. l must be whole.
-func (l *Layout) trailer(frame []byte, form Form) (t trailer, ok bool) {
-	if form == 0 {
-		return trailer{payloadLen: l.readingLen}, true
-	}
-	residues := l.residues(frame)
+// trailer reads a frame's residues in some form, and reports whether it has that form. Form 0 needs none. l must be whole.
+func (l *Layout) trailer(residues uint64, form Form) (t trailer, ok bool) {
 	if form != Explicit {
 		t.payloadLen, t.residues = l.readingLen-int(form), int(form)
 		return t, form <= MaxFill && t.payloadLen > 0 && residues&(1<<(8*form)-1) == 0
@@ -212,12 +211,24 @@ func (l *Layout) trailer(frame []byte, form Form) (t trailer, ok bool) {
 
 // appendFullMessage is appendMessage for a whole layout.
 func (l *Layout) appendFullMessage(dst, frame []byte, s *Session, fcnt uint32) (_ []byte, tag uint64, ok bool) {
-	t, ok := l.trailer(frame, s.Form)
+	var space [MaxReadingLen]byte
+	var residues uint64
+	cargo, u := l.AppendCipher(space[:0], frame), Uplink{FCnt: fcnt, Header: s.Usual}
+	if !l.early {
+		tag = l.tagBits.number(frame)
+	}
+	if s.Form != 0 && l.early {
+		residues = l.residues(frame)
+	} else if s.Form != 0 {
+		residues = residuesOf(l.NwkAddr(frame), tag, cargo)
+	}
+	t, ok := l.trailer(residues, s.Form)
 	if !ok {
 		return dst, 0, false
 	}
-	var space [MaxReadingLen]byte
-	cargo, u := l.AppendCipher(space[:0], frame), Uplink{FCnt: fcnt, Header: s.Usual}
+	if l.early {
+		tag = l.signing(t.residues).tagBits.number(frame)
+	}
 	if s.Form == Explicit {
 		u.Header = Header{Confirmed: t.control&controlConfirmed != 0, ADR: t.control&ctrlADR != 0, ACK: t.control&ctrlACK != 0}
 		u.ADRACKReq, u.NoPort = t.control&ctrlADRACKReq != 0, t.payloadLen < 0
@@ -226,7 +237,7 @@ func (l *Layout) appendFullMessage(dst, frame []byte, s *Session, fcnt uint32) (
 			u.Header.Port = cargo[t.payloadLen]
 		}
 	}
-	return append(appendHeader(dst, s.Addr, u), cargo[:max(0, t.payloadLen)]...), l.signing(t.residues).tagBits.number(frame), true
+	return append(appendHeader(dst, s.Addr, u), cargo[:max(0, t.payloadLen)]...), tag, true
 }
 
 // control returns the residue of an explicit frame's control byte.

@@ -8,7 +8,7 @@ import (
 )
 
 // A Scribe keeps a node's Models and its Index up to date from within one replica's turn, while the trace and the key are at hand.
-// It gathers its changes until Flush, so that their cache misses overlap with other work. It waits for no fit and
+// It gathers its changes until Flush, so that their cache misses overlap. It waits for no fit and
 // for no new table. It is not safe for concurrent use.
 type Scribe struct {
 	models *Models
@@ -159,7 +159,6 @@ func (s *Scribe) add(r *recipe, v *view, last uint32, remove bool) {
 		return
 	}
 	fingerprint := r.fingerprint(v, s.streamFor(last+uint32(v.gap), v.n))
-	s.table.prefetch(fingerprint)
 	s.changes = append(s.changes, change{fingerprint, s.addr, remove})
 	if !remove && !slices.Contains(s.masks, r.mask) {
 		s.masks = append(s.masks, r.mask)
@@ -188,6 +187,9 @@ func (s *Scribe) Flush() {
 	t.wanted.Add(int64(s.wanted))
 	for _, m := range s.masks {
 		t.use(m, now)
+	}
+	for _, c := range s.changes {
+		t.prefetch(c.fingerprint)
 	}
 	for _, c := range s.changes {
 		t.apply(c)
