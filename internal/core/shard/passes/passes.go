@@ -143,7 +143,7 @@ func (q *Queue) NoteKeys(addr frame.NwkAddr) {
 // NoteSweep says so of sessions in any shard. No addresses stand for all. It may be told of the same ones again.
 func (q *Queue) NoteSweep(addrs []frame.NwkAddr) {
 	p := &q.open[Sweep]
-	if len(addrs) > 0 {
+	if len(addrs) > 0 && !p.ForAll {
 		addrs = slices.Concat(p.Addrs, addrs)
 		slices.Sort(addrs)
 	}
