@@ -320,7 +320,7 @@ func TestNothingMovesUnlessOneNodesNetworkIsAtFault(t *testing.T) {
 	} {
 		c := newCluster()
 		c.trip = trip
-		if c.run(10 * time.Minute); c.moved() {
+		if c.run(time.Hour); c.moved() {
 			t.Errorf("%s: the nodes changed their minds %v times", name, c.changes)
 		}
 	}

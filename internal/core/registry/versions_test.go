@@ -12,6 +12,19 @@ import (
 	"fernmoor.example/reweave/internal/core/levels"
 )
 
+func TestANewSessionKeepsItsMetersFrameVersion(t *testing.T) {
+	_, g := newCluster(3)
+	for join, step := range []struct{ given, want uint32 }{{0, 1}, {2, 2}, {0, 2}, {1, 1}, {3, 3}, {0, 3}} {
+		mustPut(t, g, with(joined(1, uint32(join)), &api.Meter{FrameVersion: step.given}))
+		if got := max(1, sessionsOf(t, g, 1)[join].FrameVersion); got != step.want {
+			t.Errorf("session %d has version %d, want %d", join, got, step.want)
+		}
+	}
+	if _, err := put(t, g, with(joined(2, 0), &api.Meter{FrameVersion: frame.Version + 1})); status.Code(err) != codes.InvalidArgument {
+		t.Errorf("an unknown version gave %v", err)
+	}
+}
+
 func TestVersion3IsRefusedUntilTheUpgradeIsFinal(t *testing.T) {
 	for level, want := range map[levels.Level]codes.Code{levels.Sixth: codes.FailedPrecondition, levels.Seventh: codes.OK} {
 		_, g := newClusterAt(level, 3)

@@ -98,6 +98,19 @@ func (s *script) serve(n uint32) *api.ReadingBatch {
 	return s.deliver(s.reading(n, uint64(n), false))
 }
 
+// repeatAfterJump serves 1 to 3, of which a survivor knows only 1 to be committed, and then delivers some again.
+func repeatAfterJump(s *script, again ...uint32) {
+	for n := range uint32(3) {
+		s.serve(1 + n)
+	}
+	s.UncertainFrom(0, 1)
+	s.LossAccepted()
+	s.readingsAt = 1<<api.EraShift + 7
+	for _, n := range again {
+		s.deliver(s.reading(n, uint64(n), false))
+	}
+}
+
 // recoverAs takes a damaged copy of 1 all the way, with its reading edited.
 func (s *script) recoverAs(edit func(*api.Reading)) {
 	s.ackDamaged(1, 1)
@@ -262,6 +275,10 @@ func TestHistories(t *testing.T) {
 			s.readingsAt = 1<<api.EraShift + 7
 			s.Subscription("s").Readings(s.now, s.serve(2))
 		}, nil},
+		{"a survivor's last readings after the jump", func(s *script) { repeatAfterJump(s, 2, 3) }, nil},
+		{"a reading that it knew to be committed", func(s *script) { repeatAfterJump(s, 1) }, []Kind{Duplicate}},
+		{"its last reading at another place", func(s *script) { repeatAfterJump(s, 3) }, []Kind{Duplicate}},
+		{"its last reading a third time", func(s *script) { repeatAfterJump(s, 2, 3, 3) }, []Kind{Duplicate}},
 		{"a skipped offset in a later era", func(s *script) {
 			s.LossAccepted()
 			s.readingsAt = 1 << api.EraShift

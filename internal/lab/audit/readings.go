@@ -35,7 +35,7 @@ func (a *Auditor) enterReadings(at time.Time, source uint64, batch *api.ReadingB
 		if changed {
 			a.findings.add(OffsetChanged, about(readingAt(batch.Shard, r.Offset)), "shard %d offset %d now holds meter %016x counter %d", batch.Shard, r.Offset, r.DevEui, r.Fcnt)
 		}
-		if !fresh {
+		if !fresh || feed.isRenumbered(r.Offset) {
 			continue
 		}
 		e := event{kind: eventOtherReading, at: a.instant(at), numbers: [mostNumbers]uint64{source, uint64(batch.Shard), r.Offset, 0, r.DevEui, r.Session, uint64(r.Fcnt)}}

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"sync"
 
 	"fernmoor.example/reweave/api"
@@ -28,6 +29,9 @@ type sightings struct {
 type shardSightings struct {
 	mu     sync.Mutex
 	prints column[uint16] // 0 where nothing was seen
+	// uncertain is where the survivor's knowledge of commits ended, if that has been told. The records from there on begin again at jumpedTo.
+	uncertain *uint64
+	jumpedTo  uint64
 }
 
 // lock returns a shard's sightings, locked.
@@ -53,6 +57,23 @@ func (s *shardSightings) enter(offset, fingerprint uint64) (fresh, changed bool)
 // LossAccepted records that an operator is about to accept a loss. From then on,
 // offsets may jump to a later era. It excuses nothing else.
 func (a *Auditor) LossAccepted() { a.lossAccepted.Store(true) }
+
+// UncertainFrom records, before a loss is accepted, the first reading that a shard's survivor does not know to be committed.
+// Those from there on get offsets after the jump, so each may come once more: unchanged, and at its own place among them.
+func (a *Auditor) UncertainFrom(shard uint32, offset uint64) {
+	feed := a.readings.lock(shard)
+	defer feed.mu.Unlock()
+	feed.uncertain = &offset
+}
+
+// isRenumbered reports whether the record that has just been entered is such a repeat.
+func (s *shardSightings) isRenumbered(offset uint64) bool {
+	if s.uncertain == nil || !api.Jumps(*s.uncertain, offset) {
+		return false
+	}
+	s.jumpedTo = cmp.Or(s.jumpedTo, offset)
+	return *s.prints.at(*s.uncertain + offset - s.jumpedTo) == *s.prints.at(offset)
+}
 
 func (a *Auditor) mayJump(cursor, offset uint64) bool {
 	return a.lossAccepted.Load() && api.Jumps(cursor, offset)

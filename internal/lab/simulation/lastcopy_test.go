@@ -268,21 +268,30 @@ func TestTheNodeThatWasAwayFetchesWhatTheLeaderCannotRead(t *testing.T) {
 	})
 }
 
+// excuseLastEntriesOf lets the readings come twice that a survivor has stored, but does not know to be committed.
+func (c *cluster) excuseLastEntriesOf(survivor *machine) {
+	totals := c.replicaOn(survivor, 0).GetTotals()
+	known := totals.GetReadingsClean() + totals.GetReadingsRecovered()
+	if read := c.billing.cursors[0]; read > known+uint64(c.rate) {
+		c.fail("the survivor knows of %d of %d readings, and so has forgotten over a second's commits", known, read)
+	}
+	c.history.UncertainFrom(0, known)
+}
+
 func TestAnAcceptedLossKeepsTheReadingsThatOneSurvivorLacks(t *testing.T) {
 	scenario(t, 100, withGaps, func(c *cluster) {
 		c.withoutMajority(func() {
 			leader, gapped, away := c.fillGapWithAHole()
-			c.quietly(func() { // readings that are under way as the power fails may come twice after the jump
-				for _, m := range c.active() {
-					m.unplug()
-				}
-				leader.disk.Restore(fake.Image{})
-				gapped.start()
-				away.start()
-				c.wait(4 * time.Second)
-				c.acceptLoss()
-				c.await("the mending", patience, func() bool { r := c.replicaOn(gapped, 0); return r.GetReady() && !r.Damaged })
-			})
+			for _, m := range c.active() {
+				m.unplug()
+			}
+			leader.disk.Restore(fake.Image{})
+			gapped.start()
+			away.start()
+			c.wait(4 * time.Second)
+			c.excuseLastEntriesOf(gapped)
+			c.acceptLoss()
+			c.await("the mending", patience, func() bool { r := c.replicaOn(gapped, 0); return r.GetReady() && !r.Damaged })
 		})
 	})
 }

@@ -23,6 +23,7 @@ import (
 	"fernmoor.example/reweave/internal/lab/long"
 	"fernmoor.example/reweave/internal/lab/play"
 	"fernmoor.example/reweave/internal/lab/sim"
+	"fernmoor.example/reweave/internal/lab/sim/damage"
 	"fernmoor.example/reweave/internal/lab/sim/score"
 	"fernmoor.example/reweave/internal/ops/pilot"
 )
@@ -289,8 +290,10 @@ func TestAccuracy(t *testing.T) {
 			report, truths := tr.replay(t, must(pilot.Take(t.Context(), admin, o)))
 			t.Logf("%+v in %v, missing %+v", report.Basis, time.Since(began).Round(time.Second), report.Fleet.MissingShare)
 			within := 0.03
-			if report.Basis.FollowsSignal || report.CollisionShare.Low > 0 { // its range must hold the truth all the same
+			if report.Basis.FollowsSignal { // its range must hold the truth all the same
 				within = 0.08
+			} else if damage.MixByName(tr.model) != nil { // whose worst collisions cannot be matched
+				within = 0.06
 			}
 			check(t, report, truths, within)
 		})
