@@ -101,3 +101,17 @@ func TestTheLobbyOpensWhenItsCopiesWouldBeFound(t *testing.T) {
 		}
 	})
 }
+
+func TestANewRangeIsRepairedAmidNoise(t *testing.T) {
+	withNoise(t, func(t *testing.T, r *rig) {
+		const frames = 2000
+		for range frames {
+			r.hear(1, r.garble(r.sendFrom(frame.Lean, 0xfc000000|frame.DevAddr(r.Uint32N(1<<25))), 10, 11))
+			r.hearNoise(3)
+		}
+		r.wait(time.Second)
+		if len(r.delivered) < frames*9/10 {
+			t.Errorf("%d of %d were delivered: %+v", len(r.delivered), frames, r.yieldOf("new_range/no_meter/once"))
+		}
+	})
+}
