@@ -197,8 +197,7 @@ func (p *Pool) settle(g *group, finding []byte) {
 			ended = append(ended, c)
 			continue
 		}
-		p.referTo(finding, c)
-		if c.source {
+		if handedBack := p.referTo(finding, c); handedBack || c.source {
 			ended = append(ended, c)
 		} else {
 			rest = append(rest, c)

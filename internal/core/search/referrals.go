@@ -66,12 +66,35 @@ func (p *Pool) claim(c *Copy) bool {
 	return ok && p.refer(c, addr)
 }
 
-// referTo leaves a copy that a finding may explain to the meter's leader, which knows more than the bytes.
-func (p *Pool) referTo(finding []byte, c *Copy) {
-	if f, err := record.ParseFinding(finding); err == nil {
-		if l, intact := p.cfg.Lengths().Identify(f.Frame); intact && (len(c.Referred) == 0 || p.passedOn.add(p.now(), c, l.NwkAddr(f.Frame))) {
-			p.refer(c, l.NwkAddr(f.Frame))
-		}
+// referTo leaves a copy that a finding may explain to the meter's leader, which knows more than the bytes. It reports whether that hands the copy back.
+func (p *Pool) referTo(finding []byte, c *Copy) (handedBack bool) {
+	f, err := record.ParseFinding(finding)
+	if err != nil {
+		return false
+	}
+	l, intact := p.cfg.Lengths().Identify(f.Frame)
+	return intact && p.referOnce(c, l.NwkAddr(f.Frame))
+}
+
+// referOnce is refer for a copy that may have come by referral. It reports whether it has handed that back to the leader
+// that it came from. That one either explains it or sends it again, so the copy here needs no more search.
+func (p *Pool) referOnce(c *Copy, addr frame.NwkAddr) (handedBack bool) {
+	if len(c.Referred) > 0 && !p.passedOn.add(p.now(), c, addr) {
+		return false
+	}
+	return p.refer(c, addr) && len(c.Referred) > 0 && c.Referred[0].Addr.NwkAddr() == addr
+}
+
+// review comes before a copy's search in some lane, and may make that needless. Nobody tells a lone copy that came by referral
+// of a clean sibling. So once its frame seems delivered, it is handed back and forgotten. The pool's lock must be held.
+func (p *Pool) review(c *Copy, l lane) {
+	if p.settled(c) || l == quickLane || len(c.Referred) == 0 || c.plain || len(c.group.copies) != 1 || c.group.copies[0] != c {
+		return
+	}
+	addr, ok := p.cfg.Arrivals.Sender(c.Report.Layout(p.cfg.Format), c.Report.Frame())
+	if ok && addr == c.Referred[0].Addr.NwkAddr() && p.referOnce(c, addr) {
+		p.index.remove(c)
+		p.copies.Add(-1)
 	}
 }
 

@@ -62,6 +62,7 @@ type rig struct {
 	held      []*heldCopy
 	searches  map[string]int
 	strays    int
+	referrals int
 	dropped   int
 }
 
@@ -198,6 +199,7 @@ func (r *rig) resolve(number int, resolution *control.Resolution) {
 func (r *rig) refer(s *control.Stray) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.referrals++
 	addr, report := frame.NwkAddr(s.Sender), record.Report(s.Report)
 	number := record.OfAddr(addr, shards)
 	if f, senders := r.leaders[number].Consider(addr, report); f != nil {

@@ -149,8 +149,8 @@ func (s *schedule) lag(l lane, now time.Duration) time.Duration {
 	return 0
 }
 
-// next returns the most pressing search that is due. settled may take a copy out of a group whose finding is another's.
-func (s *schedule) next(now time.Duration, settled func(*Copy) bool) (job, bool) {
+// next returns the most pressing search that is due. review may take a copy out of its group.
+func (s *schedule) next(now time.Duration, review func(*Copy, lane)) (job, bool) {
 	for l := range newRangeLane {
 		effort := lanes[l].effort
 		for t, late, ok := s.queues[l].peek(now); ok; t, late, ok = s.queues[l].peek(now) {
@@ -159,7 +159,7 @@ func (s *schedule) next(now time.Duration, settled func(*Copy) bool) (job, bool)
 				s.queues[l].drop(s.index)
 				continue
 			}
-			settled(c)
+			review(c, l)
 			// An early search that is late is in another lane too.
 			g := c.group
 			wanted := g.worthSearching() && (effort == repair.Quick || g.news && (!g.regrouped || c.plain) && g.fulls < maxFulls) &&

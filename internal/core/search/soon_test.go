@@ -4,10 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/infer"
+	"fernmoor.example/reweave/internal/core/search"
+	"fernmoor.example/reweave/internal/core/shard/arrivals"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 // steadySender returns a meter of a type whose readings never change, and its next frame.
@@ -19,6 +23,35 @@ func (r *rig) steadySender(models *history.Models) (infer.Sender, []byte) {
 	s := &frame.Session{Addr: hints.AddrBits | frame.DevAddr(r.Uint32N(1<<25)), Profile: frame.Lean, Usual: frame.Header{Port: 1}}
 	data, _, _ := format.Encode(nil, s, frame.Uplink{Header: s.Usual, FCnt: 1, Payload: reading})
 	return infer.Sender{Layout: layoutOf(data), Addr: s.Addr, Next: 1, Trace: trace, Model: models.For(kind, trace)}, data
+}
+
+func TestAReferredCopyIsHandedBackAndNotSearchedOnceACleanSiblingHasCome(t *testing.T) {
+	for _, sibling := range []bool{false, true} {
+		run(t, func(t *testing.T, r *rig) {
+			models := history.NewModels()
+			for range 100 {
+				r.steadySender(models)
+			}
+			models.Fit()
+			r.setLevel(admit.Batch) // so that no search is eager
+			sender, sent := r.steadySender(models)
+			// This is more than the checks can mend, and leaves its middle whole.
+			heard := r.garble(r.garble(sent, 0, 2), 44, 53)
+			report := record.AppendReport(nil, &api.Report{Frame: heard, Marks: uint32(layoutOf(heard).Marks(heard)), DataRate: r.sf}, 1, 0)
+			r.pools[0].Add(&search.Copy{Report: report, Origin: 2, Referred: []infer.Sender{sender}})
+			if r.wait(50 * time.Millisecond); sibling {
+				var delivered arrivals.Batch
+				delivered.Add(layoutOf(sent), sent)
+				r.arrivals.Take(&delivered)
+			}
+			r.wait(time.Second)
+			r.locked(func() {
+				if (r.searches["full"] == 0) != sibling || r.searches["quick"] != 1 || (r.referrals == 1) != sibling {
+					t.Errorf("with a sibling %t, it had the searches %v and %d referrals", sibling, r.searches, r.referrals)
+				}
+			})
+		})
+	}
 }
 
 func TestAKnownSenderGetsItsFullSearchSoonUnlessCPUIsShort(t *testing.T) {

@@ -118,7 +118,7 @@ func (w *Worker) exchange() {
 	w.learn(now)
 	w.prices.payIncome(now)
 	for w.hand.left() == 0 || w.hand.left() < handSize && w.schedule.lag(quickLane, now) > takeMoreAfter {
-		j, ok := w.schedule.next(now, w.settled)
+		j, ok := w.schedule.next(now, w.review)
 		w.searching.Store(ok && j.lane == quickLane)
 		if !ok {
 			return
