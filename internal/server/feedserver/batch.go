@@ -11,7 +11,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/record"
-	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/feed"
 )
 
@@ -27,15 +26,6 @@ const (
 	largeBatchMemory = 1 << 20   // that buffer, and its encoded copy
 	heldUp, largeFor = 10 * time.Millisecond, 5 * time.Second
 )
-
-// Streams that have over farBehind records to read, or need the disk, take turns, one for each core. If hundreds
-// were ready to run, every heartbeat and report would wait for a time slice of each.
-const farBehind = 1 << 15
-
-// isPaced reports whether a stream reads only in the node's spare time. One that is nearer to the end has little to make up.
-func (f *follower) isPaced() bool {
-	return f.server.cfg.Spare != nil && f.feed.End() > f.offset+farBehind
-}
 
 // batch is an api.ReadingBatch or api.VerdictBatch whose records are encoded
 // already. A message's fields may come in any order, so they go first.
@@ -91,7 +81,7 @@ func (f *follower) sendBatch(out *sharedStream, limit uint64, due bool) (sent bo
 	}
 	b := batches.Get().(*batch)
 	defer batches.Put(b)
-	if err := f.fill(b, size, limit); err != nil {
+	if err := f.fillInTurn(out.Context(), b, size, limit, due); err != nil {
 		return false, err
 	}
 	if len(b.records) == 0 && !due && !jumped {
@@ -141,13 +131,6 @@ func (f *follower) sendBatch(out *sharedStream, limit uint64, due bool) (sent bo
 
 // fill gives a batch about so many bytes of the next records that lie before limit.
 func (f *follower) fill(b *batch, size int, limit uint64) error {
-	if f.feed.End() > f.offset+farBehind || !f.feed.InMemory(f.offset) {
-		loop.Await(f.server.cfg.Process, f.server.catchingUp)
-		defer f.server.catchingUp.Release()
-	}
-	if f.isPaced() {
-		defer func(began time.Duration) { f.ticket = f.server.cfg.Spare.Book(f.server.now() - began) }(f.server.now())
-	}
 	f.resume()
 	defer f.pause()
 	b.records, b.shard, b.from, b.to = b.records[:0], uint32(f.number), 0, 0

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/store/feed"
@@ -37,7 +36,6 @@ type follower struct {
 	repeatsOnly bool
 	inTouchAt   time.Duration
 	largeUntil  time.Duration
-	ticket      admit.Ticket // for its last batch of old records
 	withTypes   bool
 	// The leader has said that the feed reaches leadersEnd, and perhaps that it ends there.
 	leadersEnd    uint64
@@ -178,9 +176,6 @@ func (f *follower) pump(ctx context.Context, limit func() uint64, out *sharedStr
 		}
 		for end := min(limit(), f.feed.End()); ; {
 			due := f.server.now()-sentAt >= timing.FeedHeartbeat-slowBeatEvery/2 || f.atLastEnd()
-			if f.isPaced() && !f.server.cfg.Spare.Due(f.ticket) {
-				end = min(end, f.offset) // its heartbeats go on
-			}
 			if f.offset >= end && !due {
 				break
 			}

@@ -75,14 +75,14 @@ type Server struct {
 	api.UnimplementedFeedServer
 	cfg Config
 
-	beats            [64]beat
-	applied          atomic.Uint64 // a bit for each of those
-	catchingUp       loop.Lock
-	sending, windows budget
-	earlier          earlierReaders
-	followers        followerQuota
-	filters          sharedSets
-	attendance       attendance
+	beats                 [64]beat
+	applied               atomic.Uint64 // a bit for each of those
+	farBehind, catchingUp loop.Lock
+	sending, windows      budget
+	earlier               earlierReaders
+	followers             followerQuota
+	filters               sharedSets
+	attendance            attendance
 }
 
 // New returns a server, whose streams move only on its beats.
@@ -95,6 +95,7 @@ func New(cfg Config) *Server {
 		cfg.CheckShard = func(context.Context, uint32) error { return nil }
 	}
 	s := &Server{cfg: cfg, catchingUp: loop.NewLock(max(1, cfg.Cores)), sending: budget{limit: sendingBytes}, windows: budget{limit: windowBytes}}
+	s.farBehind = loop.NewLock(max(1, cfg.Cores))
 	s.earlier.seen = map[string]earlierReader{}
 	s.followers.byCaller, s.filters.sets = map[pki.Identity]int{}, map[setName]*sharedSet{}
 	s.attendance.byName = map[string][]*attendee{}

@@ -36,13 +36,13 @@ func TestAReaderThatIsFarBehindWaitsForSpareTimeAndKeepsItsBeat(t *testing.T) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	process.Go(func() { s.Run(ctx) })
-	inDebt := gauge.Spare.Book(time.Second)
+	gauge.Spare.Book(time.Second)
 	read := func(offset uint64) (*follower, *batchesWithin) {
 		f, err := s.newFollower(0, false)
 		if err != nil {
 			t.Fatal(err)
 		}
-		f.offset, f.ticket = offset, inDebt
+		f.offset = offset
 		sent := &batchesWithin{ctx: ctx}
 		process.Go(func() { _ = f.pump(ctx, noLimit, s.share(sent)) }) // it ends with ctx
 		return f, sent
