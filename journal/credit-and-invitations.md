@@ -29,4 +29,11 @@ Twelve nodes of a quarter of a core took 42,000 reports a second, their capacity
 | nodes and stations | reports refused | refusals for each | stored again | the backlog outlasted the load by | recovered in time |
 |---|---|---|---|---|---|
 | 0.7 | 81,696 | 4.7 | 7.6% | 19 s | 93.1% |
-| New | 32,342 | 1.3 | 1.1% | 4 s | 97.4% |
+| New | 32,342 | 1.3 | 1.1% | Under 4 s | 97.4% |
+| New nodes, stations of 0.7 | 24,128 | 3.6 | 0.5% | Under 4 s | 98.5% |
+
+The machine's speed drifted by a fifth between runs. With a third of a core each and about 90,000 a second, 0.5% were stored again and the backlog outlasted the load by 8 s.
+
+A usual report takes 1,566 instructions from its batch to its receipt, against 1,582 before. That is `BenchmarkUsualReport` under cachegrind, without the runtime's own work.
+
+**What failed.** At first the credit was 1.1 s at all times. In an even overload it then refused beside the lots, and refusals doubled, from 5,000 to 10,000 a second. It is now 2 s while the node refuses for its own limit, and they are as few as with no credit.

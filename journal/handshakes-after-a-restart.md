@@ -30,3 +30,7 @@ Real stations have a CPU each, so the later steps matter less to them. They stil
 
 Stations that speak gRPC look like operators until their handshake is over, so they are not paced. They hold a place only for the handshake itself.
 
+## With 18,000 stations
+
+`TestRestartUnderACrowd -crowd 18000` ran the nodes and eight processes of stations on five cores. With all at one priority there was no service within 10 s, since the stations left the nodes no CPU. With the crowd at a lower priority, the 60 stations that had traffic were served 1.5 s after the last start.
+The last of the crowd took 64 s. Its first connections, with no fault, had also taken a minute, so those cores seem to be the limit. How soon 18,000 separate machines all return is not measured.
