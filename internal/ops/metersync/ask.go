@@ -12,15 +12,16 @@ import (
 
 // answer is what the server says of a device.
 type answer struct {
-	errand   *errand
-	device   Device
-	eui      uint64 // 0 if the server gave none
-	outcome  outcome
-	sessions []*api.Meter // to be put
-	err      error        // for the log
-	disabled bool
-	unused   []*api.Meter // a disabled device's sessions
-	saved    bool         // by an earlier run
+	errand    *errand
+	device    Device
+	eui       uint64 // 0 if the server gave none
+	outcome   outcome
+	sessions  []*api.Meter // to be put
+	err       error        // for the log
+	disabled  bool
+	unused    []*api.Meter // a disabled device's sessions
+	addresses [2]string    // of its current and pending sessions, as the server gave them
+	saved     bool         // by an earlier run
 }
 
 // call repeats a call to the server while it is limited, or its errors may pass.
@@ -91,6 +92,7 @@ func (s *Syncer) askAbout(ctx context.Context, l *lookup, device Device) answer 
 	found, err := s.get(ctx, l, device)
 	eui, euiErr := frame.ParseEUI64(found.EUI)
 	a := answer{errand: l.errand, device: device, eui: uint64(eui), err: err, disabled: found.Disabled && euiErr == nil}
+	a.addresses = [2]string{found.Current.Addr, found.Pending.Addr}
 	switch {
 	case errors.Is(err, ErrElsewhere):
 		a.outcome = elsewhere

@@ -2,6 +2,7 @@ package metersync
 
 import (
 	"context"
+	"strconv"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -26,9 +27,30 @@ type disabledDevices struct {
 	devices []Device
 	// owners has 0 for a key that two of them have. The cluster itself knows the keys of the enabled ones.
 	owners map[networkKey]uint64
+	// The cluster has not been shown the keys of some enabled devices. contested has their addresses, and unread says that one's is not known.
+	contested map[uint32]bool
+	unread    bool
+}
+
+func newDisabledDevices() *disabledDevices {
+	return &disabledDevices{owners: map[networkKey]uint64{}, contested: map[uint32]bool{}}
+}
+
+func (d *disabledDevices) noteUnstored(a answer) {
+	d.unread = d.unread || a.addresses == [2]string{}
+	for _, text := range a.addresses {
+		if addr, err := strconv.ParseUint(text, 16, 32); err == nil {
+			d.contested[uint32(addr)] = true
+		} else if text != "" {
+			d.unread = true
+		}
+	}
 }
 
 func (d *disabledDevices) note(a answer) {
+	if a.outcome.isFault() || a.outcome == unsupported && a.addresses != [2]string{} {
+		d.noteUnstored(a)
+	}
 	if !a.disabled || len(a.unused) == 0 || time.Since(time.UnixMilli(a.unused[0].DisabledByUnixMs)) > latelyDisabled {
 		return
 	}
@@ -44,7 +66,7 @@ func (d *disabledDevices) note(a answer) {
 
 // vouches reports whether the round found no other with a session's keys. A nil one vouches for none.
 func (d *disabledDevices) vouches(m *api.Meter) bool {
-	return d != nil && d.owners[networkKeyOf(m)] == m.DevEui
+	return d != nil && !d.unread && !d.contested[m.DevAddr] && d.owners[networkKeyOf(m)] == m.DevEui
 }
 
 // storeDisabled must follow a whole round. It asks about the devices again, since any may have been enabled or deleted meanwhile.

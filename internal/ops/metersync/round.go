@@ -29,7 +29,7 @@ func (s *Syncer) goRound(ctx context.Context) error {
 // round asks about every device. It begins where the last one was interrupted, and
 // goes all the way round to there, since any device may have joined in between.
 func (s *Syncer) round(ctx context.Context) (*tally, error) {
-	disabled := &disabledDevices{owners: map[networkKey]uint64{}}
+	disabled := newDisabledDevices()
 	from, began, e := s.Bookmark.at, time.Now(), newErrand(byRound, disabled.note)
 	first := slices.Index(s.Applications, from.Application)
 	if first < 0 {
