@@ -7,6 +7,7 @@ import (
 
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
@@ -55,9 +56,10 @@ func (k *keeper) keepCandidate(now time.Duration, c *control.Candidate, request 
 	if k.copies.has(now, c.Frame, key, hearingOf(sources)) {
 		return
 	}
-	r, limit := record.Report(lastOf(sources).AppendAs(nil, k.shard.Format, layout)), k.KeptRoom/2
+	lookalikes, _ := kept.LookalikeBytes(k.shard.Kept, addr) // which have their own room
+	r, limit := record.Report(lastOf(sources).AppendAs(nil, k.shard.Format, layout)), k.KeptRoom/2+lookalikes
 	if copy(r.Frame(), c.Frame); !k.inFleet(now, r) {
-		limit = k.KeptRoom / othersPart
+		limit = k.KeptRoom/othersPart + lookalikes
 	} else if next == entry.FollowsSearch {
 		limit = k.KeptRoom
 	}
