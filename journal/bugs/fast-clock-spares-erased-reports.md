@@ -11,6 +11,6 @@
 **Fix.** The leader goes by the latest time that two nodes have reached. A review had proposed the middle clock, which is the same for three nodes. For five or more it would let a majority of slow clocks cost a returned meter its backlog, whereas two right clocks are now enough in any cluster.
 That alone left a second way. A node dates reports by its own clock unless that is over 10 s off, so one that is 5 s ahead stamped reports from the last 5 s before an erasure as later. The leader now takes that lead off, and stores the mended time with a report that it flags.
 
-**Cost.** `all-clocks-set-back` now needs all clocks but one. While only two nodes run, the later one counts, as before.
+**What a check found.** That first fix narrowed a promise: after an outage of all nodes, one right clock must be enough. So the second-latest clock counts only for an erasure that the leader's process has run through, since no outage can lie between that and now. For an earlier one the latest counts, as before, and the leak stays as `fast-clock-after-a-restart`. It also stays while only two nodes run. Virtual machines that were all frozen without their kernels' knowledge look as if they had run through, until a second one has set its clock.
 
 **Tests.** `simulation.TestOneFastClockSparesNoErasedReport`, `shard.TestALateReportIsErasedThoughItsSendersClockIsAhead` and `mesh.TestOneClockThatIsAheadIsNotTheLatest`.

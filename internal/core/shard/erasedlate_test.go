@@ -175,7 +175,30 @@ func TestOneClockThatIsAheadLeavesAnErasureWhole(t *testing.T) {
 	r.wantCounters(m, 1)
 }
 
-// The nodes' mesh leaves a fast clock out of the latest time of day, unless it is the one that dated the report.
+// After a restart, the one clock that is ahead may be the one that was not set back in an outage of all nodes.
+func TestOneClockThatIsFarAheadSparesNoLateReport(t *testing.T) {
+	with := func(runningSince time.Duration) error {
+		r, m := newRig(t), newMeter(1, frame.Lean, 0)
+		r.put(m)
+		r.wait(day)
+		r.eraseAt(0, m)
+		r.put(m)
+		r.wait(time.Hour)
+		r.leader.SecondLatestMs, r.leader.RunningSince = r.now.Milliseconds, runningSince
+		stored := record.AppendReport(nil, r.heard(m, 0, 0), 1, (day - time.Minute).Milliseconds())
+		r.leader.Backdate(r.now, stored, r.now.Milliseconds(), (r.now + 13*time.Minute).Milliseconds)
+		r.leader.Admit(r.now, mustTake, stored)
+		if r.run(time.Second); len(r.readings) > 0 {
+			return errors.New("a frame from a minute before the erasure is delivered")
+		}
+		return nil
+	}
+	if err := with(day - time.Hour); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "fast-clock-after-a-restart", func() error { return with(day + time.Minute) })
+}
+
 func TestALateReportIsErasedThoughItsSendersClockIsAhead(t *testing.T) {
 	for _, ahead := range []time.Duration{0, 5 * time.Second, 13 * time.Minute} {
 		r, m := newRig(t), newMeter(1, frame.Lean, 0)
@@ -184,6 +207,7 @@ func TestALateReportIsErasedThoughItsSendersClockIsAhead(t *testing.T) {
 		r.eraseAt(0, m)
 		r.put(m)
 		r.wait(time.Hour)
+		r.leader.SecondLatestMs = func() int64 { return r.now.Milliseconds() }
 		for fcnt, heardAt := range []time.Duration{day - time.Second, day + time.Second} {
 			stored := record.AppendReport(nil, r.heard(m, uint32(fcnt), 0), 1, (heardAt + ahead).Milliseconds())
 			r.leader.Backdate(r.now, stored, (r.now + ahead).Milliseconds(), r.now.Milliseconds)

@@ -38,6 +38,8 @@ const (
 type Shard struct {
 	*Group
 	Readings, Verdicts, kept *feed.Feed // safe for concurrent use
+	// runningSince is when this process first applied an entry after one had come from a leader, or 0.
+	runningSince time.Duration
 	// generation changes whenever the feeds are emptied, which ends their streams.
 	generation atomic.Uint64
 	summary    atomic.Pointer[summary]
@@ -140,6 +142,9 @@ func (s *Shard) Apply(entry []byte) {
 	s.Verdicts.Publish()
 	s.kept.Publish()
 	s.appliedAt = s.env.Process.Now()
+	if s.runningSince == 0 && s.Replica.GrewAt() > s.env.openedAt {
+		s.runningSince = s.appliedAt
+	}
 	s.noteInherited()
 	s.noteAges()
 	s.endSegments(before)
@@ -169,6 +174,7 @@ func (s *Shard) Lead() {
 		Budget: s.budget, MaxHeld: env.maxHeld(), RecentBytes: int(float64(cmp.Or(env.RecentBytes, recentBytes)) * part),
 		SparseBelow: uint64(sparseMeters * part), Noise: env.Pool.NoiseTest(), Earshot: env.Pool.Earshot(),
 		Models: env.Historian.Models, Pace: env.Pool.Pace, Sweeping: env.Sweeping, UnixMs: func() int64 { return env.Process.Wall().UnixMilli() },
+		SecondLatestMs: env.Router.SecondLatestUnixMs, RunningSince: cmp.Or(s.runningSince, now),
 		AgreedMs: env.Router.AgreedUnixMs, LatestEpoch: env.epoch.latest, Hampered: func() bool { return env.Router.Hampered() || env.Pool.MissedStrays() },
 		KeepSettings: leader.KeepSettings{
 			KeptRoom: env.keptRoom(), RetryRate: max(retryRate*part, leastRetryRate),

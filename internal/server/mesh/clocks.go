@@ -59,15 +59,15 @@ func (m *Mesh) OwnTime(peer uint32, reading time.Duration) time.Duration {
 	return now
 }
 
-// TimesOfDay returns the earliest that this node and the peers which it hears show now, and the latest that two of them have reached.
-// So one clock that is ahead moves neither, unless there is only one other.
-func (m *Mesh) TimesOfDay() (earliest, latest time.Time) {
+// TimesOfDay returns the earliest that this node and the peers which it hears show now, the latest that two of them have reached, and the latest.
+// One clock that is ahead does not move the second, unless there is only one other.
+func (m *Mesh) TimesOfDay() (earliest, secondLatest, latest time.Time) {
 	wall, all := m.cfg.Process.Wall().Round(0), make([]time.Duration, 1, 16)
 	for ahead := range m.peersAhead(wall) {
 		all = append(all, ahead)
 	}
 	slices.Sort(all)
-	return wall.Add(all[0]), wall.Add(all[max(len(all)-2, len(all)/2)])
+	return wall.Add(all[0]), wall.Add(all[max(len(all)-2, len(all)/2)]), wall.Add(all[len(all)-1])
 }
 
 // Behind returns how far this node's time of day lies behind the middle one of those, or the later of two.

@@ -76,7 +76,7 @@ func TestOneClockThatIsAheadIsNotTheLatest(t *testing.T) {
 			links[uint32(peer)] = &link{mesh: m}
 			links[uint32(peer)].hear(appendClocks(time.Hour, own.wall.Add(ahead)))
 		}
-		if _, latest := m.TimesOfDay(); latest.Sub(own.wall) != c.want {
+		if _, latest, _ := m.TimesOfDay(); latest.Sub(own.wall) != c.want {
 			t.Errorf("with peers %v ahead, the latest is %v ahead", c.peersAhead, latest.Sub(own.wall))
 		}
 	}

@@ -73,7 +73,7 @@ func (r *Router) Execute(ctx context.Context, group int, command *control.Comman
 	if command.GetEnd().GetKeepSettings() || command.GetWake() != nil { // one wrong clock must not move a session's lapse
 		command = &control.Command{Op: command.Op, Ticket: command.Ticket, UnixMs: command.UnixMs + r.mesh.Behind().Milliseconds()}
 	}
-	earliest, _ := r.mesh.TimesOfDay()
+	earliest, _, _ := r.mesh.TimesOfDay()
 	command = command.SentAt(earliest)
 	var reply []byte
 	served, moved, done := false, false, make(chan struct{})
@@ -122,9 +122,15 @@ func errNoLeader(group int) error {
 	return status.Errorf(codes.Unavailable, "group %d has no leader that answers: try again", group)
 }
 
-// LatestUnixMs returns the latest time of day that two nodes have reached.
+// SecondLatestUnixMs returns the latest time of day that two nodes have reached.
+func (r *Router) SecondLatestUnixMs() int64 {
+	_, second, _ := r.mesh.TimesOfDay()
+	return second.UnixMilli()
+}
+
+// LatestUnixMs returns the latest time of day that any node shows.
 func (r *Router) LatestUnixMs() int64 {
-	_, latest := r.mesh.TimesOfDay()
+	_, _, latest := r.mesh.TimesOfDay()
 	return latest.UnixMilli()
 }
 

@@ -104,7 +104,11 @@ type Settings struct {
 	UnixMs func() int64
 	// AgreedMs, if it is set, returns the time of day by which the nodes date reports.
 	AgreedMs func() int64
-	Sweeping Sweeping
+	// SecondLatestMs, if it is set, returns the latest time of day that two nodes have reached.
+	// RunningSince is then a time since which this process has seen the shard's clock run.
+	SecondLatestMs func() int64
+	RunningSince   time.Duration
+	Sweeping       Sweeping
 	KeepSettings
 }
 
