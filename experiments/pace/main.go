@@ -27,6 +27,7 @@ var (
 	cores   = flag.Float64("cores", 0.5, "of a node at its full speed")
 	rate    = flag.Float64("rate", 16_000, "packets a second")
 	length  = flag.Duration("duration", 3*time.Minute, "of the load")
+	slow    = flag.Int("slow", 2, "the most nodes that are slow at once")
 	seed    = flag.Uint64("seed", 1, "of the load, and of the speeds")
 )
 
@@ -88,6 +89,7 @@ func run(ctx context.Context) error {
 // changeSpeeds draws each node's speed again after 45 to 75 s. All begin at full speed, and first change in turn.
 func changeSpeeds(cluster *localcluster.Cluster, start time.Time) error {
 	random, all := rand.New(rand.NewPCG(*seed, 0)), cluster.Nodes()
+	slowed := map[int]bool{}
 	for due := make([]time.Duration, len(all)); ; {
 		i := slices.Index(due, slices.Min(due))
 		if time.Sleep(time.Until(start.Add(min(due[i], *length)))); due[i] >= *length {
@@ -96,6 +98,11 @@ func changeSpeeds(cluster *localcluster.Cluster, start time.Time) error {
 		speed, lasts := 1.0, time.Duration(i+1)*45*time.Second/time.Duration(len(all))
 		if due[i] > 0 {
 			speed, lasts = speeds[random.IntN(len(speeds))], 45*time.Second+time.Duration(random.Int64N(int64(30*time.Second)))
+		}
+		if delete(slowed, i); speed < 1 && len(slowed) < *slow {
+			slowed[i] = true
+		} else {
+			speed = 1
 		}
 		log.Printf("node %d runs at %g", all[i].ID, speed)
 		if err := all[i].Throttle(speed * *cores / float64(runtime.NumCPU())); err != nil {
