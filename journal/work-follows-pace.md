@@ -5,3 +5,41 @@
 A dead node cost the cluster nothing, and a slow one wrecked it. With one of three nodes at half its core and the load at 60% of capacity, recovery within 10 s fell from 98% to 79%, and receipts took 37 s at p99. The node kept all its leaders, and `status` said `healthy`.
 
 `core/fitness` had one verdict for a slow disk and one for a slow network, with about fifteen constants between them. Both excused a node that was short of CPU, since "its work would only overload its peers". That is true when all are busy, and false when one is slow. Leaders were shared out by count.
+
+Unless it says otherwise, each figure below is of one run on a shared machine, whose speed drifted by a factor of two and more within minutes. Nodes were held by cgroups, and took a regional storm of `full` water readings from 450 stations.
+
+## What shows a slow node
+
+We logged every candidate ten times a second, on three nodes of one core at 70,000 reports a second. These are typical values, in ms.
+
+| the node | a timer's lateness | a turn's wait for a worker | its leaders' oldest request | a sync | a round trip |
+|---|---|---|---|---|---|
+| Sound | 0 | 0 to 5 | 20 | 2 | 2 |
+| At 70% of its core, which is just enough | 0 | 4 to 120 | 20 to 110 | 4 | 7 |
+| At 50% | 0 to 70 | 90 to 270 | 100 to 760 | 20 | 15 to 60 |
+| At 10% | 500 to 1,000 | 100 to 800 | 900 to 2,800 | 150 | 600 to 2,900 |
+| Sound, in an even overload | 0 to 15 | 10 to 190 | 30 to 920 | 5 | 40 |
+
+- The time that work waits is near zero until the cores are full, and then leaps. So it shows trouble at once, and says little of how much room is left.
+- CPU time shows nothing: a node at 60% of its capacity uses 70 to 80% of its core, since batches grow with the load, and a node cannot see a quota or a busy host in it.
+- A starved node's syncs and round trips are long too. That is why `status` blamed its disk and its network.
+
+So there is one measure, the *wait*, with a part for each cause, and one rule: a node is late if its wait is over 200 ms, and four times that of most peers. Counting two syncs and two round trips in it gives nearly the old limits for disks (100 ms, and 1 s beside busy peers) and for links (100 ms where it was 80, and about 1 s if all are far). It leaves out the time that a leader waits for its followers, which is not its own node's fault, and it needs no leader, so it also shows when a node could take work back.
+
+## What failed on the way
+
+| the first design | what happened | what replaced it |
+|---|---|---|
+| Each node judges only itself. | At 10% it looked once in two seconds, and its beacons took as long again. Its leaders left after 14 to 18 s, and recovery was 89.7%. | Peers find it late, and two of them overrule it. |
+| Peers go by their round trips to it. | Those stay at 100 to 200 ms for the first two seconds. Leaders left after 4.7 s, and 23 verdicts came late, probably through readers that stayed on that node. | They go by the gaps between its beacons too, and a starved node serves no reader, even as a leader. Leaders left after 2.4 s, with a clean audit. |
+| The starved leader hands over. | Each step takes a turn, and it ended 2 to 8 s after its own verdict. | Its followers elect another, as they already did behind a choked link. |
+| Any follower may take over. | The one that noticed first took all four shards, and passed half on 4 s later. | The one that should lead asks first. |
+| A wait of four times the peers' is enough. | **In an even overload the whole queue gathers at whichever node is a little slower.** It gave up everything, and throughput fell from about 110,000 to 57,000 a second. | Work moves only to peers that wait under 50 ms. |
+| Then nothing moves beside busy peers. | Near capacity, a node at half speed kept its leaders, and 75% were recovered. | A bare timer tells the two cases apart: 130 ms late against the peers' 12 on the slow processor, and under 70 against 10 where the queue had only gathered. Recovery was 85%, in what was still an overload. |
+| A good look cancels a late one, and ends the trouble. | A full node's wait is a sawtooth. At 50% it took 12 s to give up its leaders. | A look makes up only for as much as it is under the limit. |
+| Peers' news counts once the nearer ones' round trip has passed. | Over full, thin links in the simulation, all three nodes stepped aside for one another, and a verdict took 62 s. | Each peer's news counts by its own round trip. The slowest verdicts of 12 seeds average 13.7 s, against 11.9 s before this work. |
+| A starved node stays in the search. | It came and went, and 49 second passes were owed after 90 s. | The search counts it as down once it leads nothing. |
+
+We had guessed that leading is most of a node's work. On three nodes, following takes over half: a node that led nothing and had no stations still used 0.42 of the 0.72 cores. So at 25% it cannot keep up at all, and lags for as long as the load lasts. That costs the others nothing, as a run of 100 s at 10% showed: receipts stayed under 0.9 s at p99, and memory was level. But on more than three nodes only moving replicas makes use of such a machine.
+
+A group makes no checkpoint while it sends a snapshot, and only each write of one had a time limit. So a slow receiver could make its leader's log fill the disk. The sender now gives up once the log has half of the room.
