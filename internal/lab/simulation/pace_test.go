@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/server/hosted"
 )
@@ -62,15 +63,19 @@ func (c *cluster) leaders() (terms map[int]uint64, led map[uint32]int) {
 }
 
 // moves lets time pass, and counts the changes of leader and of topology meanwhile.
-func (c *cluster) moves(d time.Duration) (count uint64) {
+func (c *cluster) moves(d time.Duration) uint64 {
 	before, _ := c.leaders()
 	version := c.topology().Version
 	c.wait(d)
-	after, _ := c.leaders()
-	for shard, term := range after {
+	return c.termsSince(before) + c.topology().Version - version
+}
+
+func (c *cluster) termsSince(before map[int]uint64) (count uint64) {
+	now, _ := c.leaders()
+	for shard, term := range now {
 		count += term - before[shard]
 	}
-	return count + c.topology().Version - version
+	return count
 }
 
 func (c *cluster) requirePromptAnswers(d time.Duration) {
@@ -152,4 +157,36 @@ func TestNothingMovesWhenEveryProcessorIsBusy(t *testing.T) {
 			c.fail("the shards' terms went from %v to %v", before, after)
 		}
 	})
+}
+
+// BenchmarkChangingSpeeds compares policies for moving work: see journal/work-follows-pace.md. Each minute, another of three processors is slow.
+func BenchmarkChangingSpeeds(b *testing.B) {
+	for name, usual := range map[string]float64{"roomy": 1, "tight": 0.7} {
+		b.Run(name, func(b *testing.B) {
+			var late, moves uint64
+			for seed := uint64(1); b.Loop(); seed++ {
+				c := newCluster(seed)
+				paced(3)(&c.shape)
+				_ = c.run(func() { // a policy may well miss deadlines
+					c.wait(5 * time.Second)
+					before, _ := c.leaders()
+					defer func() { moves += c.termsSince(before) }()
+					for range 3 {
+						for _, m := range c.active() {
+							m.runAt(usual)
+						}
+						c.anyMachine().runAt(usual * pick(c, 0.7, 0.6, 0.5, 0.4))
+						for range 60 {
+							c.slowestAnswer = 0
+							if c.wait(time.Second); c.slowestAnswer > timing.Queue {
+								late++
+							}
+						}
+					}
+				})
+			}
+			b.ReportMetric(float64(late)/float64(b.N), "late-s/op")
+			b.ReportMetric(float64(moves)/float64(b.N), "moves/op")
+		})
+	}
 }
