@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,24 +42,38 @@ type stream[Batch any] struct {
 }
 
 const (
-	roamEvery = 10 * time.Second
+	// A node that is slow refuses a stream that returns to it, and takes long to. So the waits double.
+	roamEvery, roamAtLeastEvery = 10 * time.Second, 160 * time.Second
 	// stalledAfter is longer than a failover.
 	stalledAfter = 10 * time.Second
 )
 
-var errElsewhere = status.Error(codes.Unavailable, "the stream goes on at another node")
+var (
+	errElsewhere = status.Error(codes.Unavailable, "the stream goes on at another node")
+	errRoams     = status.Error(codes.Unavailable, "the stream returns to its usual node")
+)
 
 // follow runs until take or ctx ends it, or a node refuses for good.
 func (s stream[Batch]) follow(ctx context.Context, c *Client) error {
 	servedAt, toldAt := time.Now(), time.Now()
+	var left string // the node that last broke the stream off, which may be too starved to refuse it again soon
+	roamAfter := roamEvery
 	for failures := 0; ; failures++ {
 		var expired []error // replicas trim at their own pace, so another may still have the cursor
 		var failed error    // the likeliest holder's
 		servers := c.holders(s.shard)
+		if i := slices.Index(servers, left); i >= 0 {
+			servers = append(slices.Delete(servers, i, i+1), left)
+		}
 		for _, server := range servers {
 			var stop error
 			began := time.Now()
-			err := c.on(ctx, server, func(ctx context.Context, ch *channel) error { return s.read(ctx, c, ch, &stop, &servedAt) })
+			var roamed bool
+			err := c.on(ctx, server, func(ctx context.Context, ch *channel) error {
+				err := s.read(ctx, c, ch, roamAfter, &stop, &servedAt)
+				roamed = errors.Is(err, errRoams)
+				return err
+			})
 			if stop != nil {
 				return stop
 			}
@@ -71,6 +86,11 @@ func (s stream[Batch]) follow(ctx context.Context, c *Client) error {
 			}
 			if failed = cmp.Or(failed, err); servedAt.Sub(began) > 2*silenceLimit {
 				failures, expired = -1, nil // it was served, so choose afresh
+				if roamed {
+					left, roamAfter = "", min(2*roamAfter, roamAtLeastEvery)
+				} else {
+					left, roamAfter = server, roamEvery
+				}
 				break
 			}
 		}
@@ -100,7 +120,7 @@ func (c *Client) replicasOf(shard uint32) int {
 
 // read keeps take's error apart from the node's, since a handler's own
 // UNAVAILABLE must not be retried.
-func (s stream[Batch]) read(ctx context.Context, c *Client, ch *channel, stop *error, servedAt *time.Time) error {
+func (s stream[Batch]) read(ctx context.Context, c *Client, ch *channel, roamAfter time.Duration, stop *error, servedAt *time.Time) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	batches, err := s.open(ctx, ch)
@@ -119,10 +139,10 @@ func (s stream[Batch]) read(ctx context.Context, c *Client, ch *channel, stop *e
 		if *stop != nil {
 			return nil
 		}
-		if s.roams && time.Since(settled) > roamEvery {
+		if s.roams && time.Since(settled) > roamAfter {
 			settled = time.Now()
 			if c.holders(s.shard)[0] != ch.server {
-				return errElsewhere
+				return errRoams
 			}
 		}
 	}

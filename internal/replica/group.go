@@ -139,10 +139,15 @@ func (g *Group) Status() Status {
 		s.Waiting = "blocked: this replica has done nothing for over a second, as when its disk takes no writes"
 	}
 	// A starved replica is the last to learn that it no longer leads.
-	if h := g.host; h.isStarved(h.cfg.ID) && slices.ContainsFunc(s.Voters, func(id NodeID) bool { return !h.isStarved(id) && !(world{g}).Lost(id) }) {
-		s.Outpaced = true
-	}
+	s.Outpaced = s.Outpaced || g.host.starving() && g.othersCanServe(s.Voters)
 	return s
+}
+
+// othersCanServe goes by who is lost only beside another starved voter, since a starved node loses sound peers too.
+func (g *Group) othersCanServe(voters []NodeID) bool {
+	others := slices.DeleteFunc(slices.Clone(voters), func(id NodeID) bool { return id == g.host.cfg.ID })
+	anyStarved := slices.ContainsFunc(others, g.host.isStarved)
+	return slices.ContainsFunc(others, func(id NodeID) bool { return !anyStarved || !g.host.isStarved(id) && !(world{g}).Lost(id) })
 }
 
 // Place sets where the group should live, and should be called on every member.

@@ -104,19 +104,21 @@ type Host struct {
 	failed chan error
 
 	// groups is replaced, never changed, so that Deliver takes no lock.
-	groups    atomic.Pointer[groupSet]
-	shedding  atomic.Bool
-	relieved  atomic.Bool
-	starved   atomic.Pointer[[]NodeID]
-	slow      atomic.Bool   // the disk, as of the last tick
-	fullSince atomic.Uint64 // the log's head when the disk became full, or 0
-	short     atomic.Bool
-	dropping  atomic.Int32  // groups whose files are being deleted
-	overruled atomic.Int32  // groups that have yet to set their data aside
-	waivers   atomic.Int64  // calls of WaiveSetAside
-	taken     atomic.Int64  // bytes of records and snapshots
-	syncDue   atomic.Bool   // at the end of this round
-	oldest    atomic.Uint64 // the lowest position that the log keeps
+	groups   atomic.Pointer[groupSet]
+	shedding atomic.Bool
+	relieved atomic.Bool
+	starved  atomic.Pointer[[]NodeID]
+	// relievedAt is the time of the last call of Relieve, and relievedAfter how long after the one before that came.
+	relievedAt, relievedAfter atomic.Int64
+	slow                      atomic.Bool   // the disk, as of the last tick
+	fullSince                 atomic.Uint64 // the log's head when the disk became full, or 0
+	short                     atomic.Bool
+	dropping                  atomic.Int32  // groups whose files are being deleted
+	overruled                 atomic.Int32  // groups that have yet to set their data aside
+	waivers                   atomic.Int64  // calls of WaiveSetAside
+	taken                     atomic.Int64  // bytes of records and snapshots
+	syncDue                   atomic.Bool   // at the end of this round
+	oldest                    atomic.Uint64 // the lowest position that the log keeps
 
 	mu sync.Mutex
 	// resting holds the replicas that are on disk and not running, tombstones among them.
@@ -327,9 +329,20 @@ func (h *Host) Shed(on bool) {
 
 // Relieve says whether this node is slow. Its followers then serve no readers, and a leader does not wait for a good moment
 // to make way for the preferred one. Followers replace a leader on a node that is starved. That may be this one.
+// If it is called at all, it must be called often: a node that fails to do so is taken for starved.
 func (h *Host) Relieve(on bool, starved []NodeID) {
 	h.relieved.Store(on)
 	h.starved.Store(&starved)
+	now := int64(h.cfg.Process.Now())
+	if last := h.relievedAt.Swap(now); last != 0 {
+		h.relievedAfter.Store(now - last)
+	}
+}
+
+// starving does not wait for the node's verdict, which a starved node takes seconds to reach.
+func (h *Host) starving() bool {
+	last := time.Duration(h.relievedAt.Load())
+	return h.isStarved(h.cfg.ID) || last != 0 && max(h.cfg.Process.Now()-last, time.Duration(h.relievedAfter.Load())) > timing.OutOfTouch
 }
 
 func (h *Host) isStarved(peer NodeID) bool {

@@ -91,7 +91,7 @@ func (p *pace) judge(o *Observations, now Wait, m *meter, started bool) {
 	if known && (started || cause != api.Resource_RESOURCE_CPU) {
 		lateness = latenessOf(now, m.mean, usual)
 	}
-	if p.troubled += elapsed; lateness > 1 {
+	if p.troubled += timing.Watch + o.Held; lateness > 1 {
 		p.late, p.well = p.late+elapsed, max(0, p.well-leastProbation*elapsed/stepAfter)
 		if p.late >= stepAfter && p.stillLate(o, now, m.mean) {
 			p.stepDown(o, cause, m.mean.Longest(), m.held >= timing.Late || now.Disk >= timing.Queue)

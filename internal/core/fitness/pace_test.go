@@ -379,3 +379,12 @@ func TestANodeBehindABacklogStepsAsideThoughAllAreSlow(t *testing.T) {
 		t.Errorf("the nodes changed their minds %v times", c.changes)
 	}
 }
+
+func TestANodeThatLooksOnceASecondJudgesItselfAtItsThirdLook(t *testing.T) {
+	r := newRig()
+	r.look()
+	r.Held, r.RoundTrips = time.Second, map[uint32]time.Duration{2: 2 * time.Second, 3: 2 * time.Second}
+	if a := r.after(3 * timing.Watch); !a.Relief.Starved() {
+		t.Errorf("it has %+v", a.Relief)
+	}
+}
