@@ -43,3 +43,49 @@ So there is one measure, the *wait*, with a part for each cause, and one rule: a
 We had guessed that leading is most of a node's work. On three nodes, following takes over half: a node that led nothing and had no stations still used 0.42 of the 0.72 cores. So at 25% it cannot keep up at all, and lags for as long as the load lasts. That costs the others nothing, as a run of 100 s at 10% showed: receipts stayed under 0.9 s at p99, and memory was level. But on more than three nodes only moving replicas makes use of such a machine.
 
 A group makes no checkpoint while it sends a snapshot, and only each write of one had a time limit. So a slow receiver could make its leader's log fill the disk. The sender now gives up once the log has half of the room.
+
+The fault test then found verdicts that were seen 12 s late at 10%, in three runs of four. The leaders had moved in time. But the client chose afresh whenever a stream ended, and so went straight back to the starved node, which took seconds to refuse it. It now tries that node last, and returns to it at doubling intervals. A node whose own look is a second overdue also serves no reader, without waiting for its verdict. In the next four runs, the slowest verdict took 6.2 to 8.0 s.
+
+## Results
+
+One node was slowed or killed after 6 s. Three nodes had a core each, and took 70,000 reports a second of about 118,000. Twelve had a third of a core each, and took 65,000. Their capacity was 170,000 in one trial and under 105,000 minutes later, and a single core played their load. No report was given up, and every audit was clean.
+
+| nodes | the node | recovered, % | receipts' p99 in the worst 2 s, from 10 s after the fault | the same at any time |
+|---|---|---|---|---|
+| 3 | is killed | 98.40 | 0.26 s | 0.26 s |
+| | has 50% | 98.33 | 0.61 s | 1.2 s |
+| | has 25% | 98.30 | 0.25 s | 2.5 s |
+| | has 10% | 98.34 | 0.29 s | 3.0 s |
+| 12 | is killed | 98.43 | 1.2 s | 1.2 s |
+| | has 50% | 98.47 | 1.3 s | 1.3 s |
+| | has 25% | 98.41 | 2.4 s | 4.5 s |
+| | has 10% | 98.45 | 1.2 s | 3.0 s |
+
+The twelve nodes' p99 was 1.2 to 1.4 s before any fault, so those rows cannot show whether it would be under 1 s. With 105,000 offered, the player and the nodes were both behind before the fault, and 97.3% and 91.3% were recovered at 50% and 25%.
+
+## Two policies
+
+Both use the same measure. *Steps* gives up half of the leaders at a time, and takes them back by quarters. *All or nothing* evicts every leader, as TiKV does for a slow store, and returns them together. It is `experiments/pace/all-or-nothing.patch`.
+
+In the simulation, one of three processors runs at 40 to 70% of the others, and another is drawn each minute. The figures are means of six runs of three minutes, from `go test ./internal/lab/simulation -run NONE -bench ChangingSpeeds -benchtime 6x`.
+
+| policy | at about 55% of capacity: seconds with an answer over 750 ms | changes of leader | at about 80%: such seconds | changes of leader |
+|---|---|---|---|---|
+| Nothing moves | 50 | 1 | 125 | 8 |
+| All or nothing | 20 | 15 | 93 | 49 |
+| Steps | 20 | 11 | 89 | 23 |
+
+On six real nodes of half a core at 65,000 reports a second, up to two ran at 40 or 60% for about a minute each. That is `go run ./experiments/pace -rate 22000 -duration 150s`.
+
+| policy | recovered, % | given up | seconds with p99 over 1 s | changes of leader |
+|---|---|---|---|---|
+| All or nothing | 98.52 | 0 | 42 | 33 |
+| Steps | 98.46 | 0 | 44 | 51 |
+
+We had expected steps to win clearly. They do not: while the others have room for everything, eviction is as good, and may move less. Steps move half as much once the others have no such room, since an evicted node is then called back again and again. They also leave a slower machine in use, and tell how many replicas it should hold. So they were kept, and all or nothing remains the rule for disks, for links, and beside nodes of 0.7.
+
+## What is left
+
+- With no limit on the slow nodes (`-slow 6`), four or five of the six were slow at once, and the cluster was under its load. Steps recovered 85%, and a tenth of the reports were given up. Most peers are then no yardstick, so little moves.
+- Work that a node takes back is a trial, and one that fails costs a second or two of late receipts, every 160 s at the least often.
+- A node at 10% costs a fifth or more of the reports 3 to 5 s, until its leaders have left. A dead one costs them under a second.

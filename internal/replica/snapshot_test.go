@@ -40,6 +40,7 @@ func TestASlowReceiverOfASnapshotDoesNotFillTheSendersDisk(t *testing.T) {
 	c.start(1, 2, 3)
 	c.check(1, 2, 3)
 	c.stop(3)
+	c.write(smallDisk/(4<<10), 4<<10) // far more than is kept for a member
 	c.outgrowLog()
 	trickle := func(on bool) {
 		c.nodes[1].recorders[0].trickles.Store(on)
