@@ -33,4 +33,4 @@ Stations that speak gRPC look like operators until their handshake is over, so t
 ## With 18,000 stations
 
 `TestRestartUnderACrowd -crowd 18000` ran the nodes and eight processes of stations on five cores. With all at one priority there was no service within 10 s, since the stations left the nodes no CPU. With the crowd at a lower priority, the 60 stations that had traffic were served 1.5 s after the last start.
-The last of the crowd took 64 s. Its first connections, with no fault, had also taken a minute, so those cores seem to be the limit. How soon 18,000 separate machines all return is not measured.
+The last of the crowd took 64 s. Its first connections, with no fault, had also taken a minute, so those cores seem to be the limit. The same shows with 4,500: all were back in 1.8 s on five cores, and in 23 to 51 s on three busy ones. How soon 18,000 separate machines all return is not measured.

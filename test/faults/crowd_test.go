@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -94,8 +95,9 @@ func TestRestartUnderACrowd(t *testing.T) {
 		}
 	}
 	run(t, setup{turn: alone, unwitnessed: true}, func(r *rig) {
-		awaitCrowd := r.startCrowd(*crowdSize)
+		began, awaitCrowd := time.Now(), r.startCrowd(*crowdSize)
 		awaitCrowd()
+		r.note("with no fault, the crowd took %v to connect", time.Since(began))
 		var lastStart time.Time
 		r.withoutMajority(func() {
 			r.kill(r.nodes...)
@@ -108,7 +110,9 @@ func TestRestartUnderACrowd(t *testing.T) {
 		r.awaitService(audit.Deadline - time.Since(lastStart))
 		awaitCrowd()
 		took := time.Since(lastStart)
-		if r.note("all %d stations were connected %v after the last start", *crowdSize, took); took > audit.Deadline {
+		r.note("all %d stations were connected %v after the last start", *crowdSize, took)
+		const coresForACrowd = 5 // on three, it takes half a minute to connect with no fault
+		if took > audit.Deadline && runtime.NumCPU() >= coresForACrowd {
 			r.Error("the crowd came back too late")
 		}
 	})
