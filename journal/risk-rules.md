@@ -1,0 +1,105 @@
+# The risk budget's rules in detail
+
+[The manual](../docs/risk.md) has the cap, its sum, and what an operator can notice. These are the finer rules, as they stood in release 0.8.
+
+## Counting meters
+
+A shard takes three standard deviations off its own count of meters, so that many shards do not earn more than few by chance.
+
+## Opening balances, splits and stations
+
+The buckets do not start empty. Each shard's opening balances add 10⁻⁶ to the risk of the first year, and each start of a node adds 1.54 × 10⁻⁹ at most, however many shards there are.
+A replica that moves to another node adds its shard's part of one start.
+
+After a [split](../docs/splitting.md), each child begins with half of what its parent had saved. The buckets for `plain` would take months to refill, so a split also adds a new shard's opening balance to them, until the cluster has had those of 48 shards. Later splits add nothing.
+
+If a cluster is made with more than 48 shards, they share the opening balances of 48. Nor can its buckets for `plain` save more than those, except in proportion as its cap grows.
+
+Each failed trial is charged to the station that sent the frame. A station may spend only while its recent spending is less than what the bucket has left.
+So one station alone gets at most half of a bucket, and the station that wastes most is shut out first. The one exception is the bucket for imported counters, which [charges its failed frames again](../docs/risk.md#plain) if they also fail under new keys.
+A [shared agent](../docs/shared-agent.md) counts as one station, however many gateways it serves. They share its half by the same rule, so one of them alone gets at most a quarter of a bucket.
+
+## The surplus
+
+- Half of it refills four of [`plain`'s buckets](../docs/risk.md#plain), the emptiest first, and so does all that the other use has no room for. If the repair of tagged frames takes nothing, that is about 9,000 of `plain`'s trials a day for the cluster. What those four have no room for pays for the [repair of `plain` frames](../docs/risk.md#repair-of-plain-frames). Tagged frames are served first, so unmodified meters take none of their income.
+- The rest pays for far searches that could not be paid for when their frames came. While a meter that is new or silent waits for that, and repair spends under half of its income, up to a quarter of that income is saved for them too. Once such meters have been waiting for an hour, an eighth is saved whatever repair wants. Half is saved while one has waited six hours for its turn at either of the first two depths below.
+
+An address is queued when a search there goes unpaid or finds no room, again when its sessions then change, and every two hours once a meter there has been silent for 8 to 12 hours. A new leader queues every address at which an intact frame with a tag waits.
+Its frames are then searched again, one *depth* at a time. Each depth has its own queue and share of the savings, and can use what the others leave. So a short jump waits only for the cheap part of strangers' searches.
+
+| depth | trials for a frame, with one meter at its address | share |
+|---|---|---|
+| Up to 8,192 counters ahead, those behind, and a restart | About 60 | 16 |
+| Up to 32,768 | 96 | 8 |
+| Up to 131,072 | 384 | 4 |
+| Up to a million | 3,584 | 2 |
+| Other profiles and versions, and the rest for a meter with no counter | Tens of thousands | 1 |
+
+Addresses whose meters are all being heard have five queues of their own, with an eighth of those shares. In a queue the addresses take turns, and so do the stations among an address's next few thousand frames. Each station's frames there go oldest first, so a flood cannot starve an earlier frame, or another address.
+Whether a frame has matched plays no part in that choice, so the frames that fail are charged as well.
+While the savings are short, the frames of new and silent meters' addresses wait for their turn beyond 72 hours, provided that kept frames take under a sixteenth of their room, and no meter has been erased at that address since they came.
+
+## Ways of reading a frame
+
+To keep these trials few, Reweave tries the ways in this order:
+
+| the way | which frames get it |
+|---|---|
+| The profile that the meter was last heard in | All frames and candidates. |
+| The profile that it is registered with, and the explicit form of a `full` frame that also has a usual size | Clean frames, and candidates that are probably right. |
+| Any other profile, in any version | The same, but only if the counter is from 4 below to 27 above the expected one. Seven foreign frames in eight fail that test, and cost nothing. A real frame that fails it is found by a search in the background, which the bucket for far counters pays for while it is over half full. |
+| The ways of the first two rows, in the versions that are not expected | Clean frames, and candidates that are probably right. A search of far counters also checks versions 1 and 2 wherever a MIC matches. That check is free, so the frame waits for a second one, or for [the surplus](../docs/risk.md#the-surplus). |
+
+A form whose check bytes are wrong is skipped without a trial. If that leaves a candidate no usual form, the explicit form takes its place in this order. A change of profile or version costs at most a few failed trials on the meter's first new frame, and none afterwards.
+
+## A wrong AppSKey
+
+To name such a meter in `status`, a leader also compares the first 32 bits by themselves. That delivers nothing, and changes no trial, no verdict and no answer to a station, so it is not charged.
+
+## Expected counters of `plain` frames
+
+- The meter has passed it, and no frame with it was delivered. Counters over 512 back have a bucket of their own. As that runs low, the first to go are the frames that lie furthest back for the time that they waited at their station, at 15 minutes a counter. So live frames leave half of it for backlogs, or three quarters once one from their station has failed at their address. A frame that has waited at least 10 s, and arrives within 32 of a delivered counter, is among the last to go at any depth. Over 32,768 back, a counter is tried only for such a frame, or one that has waited 5 s for each counter.
+
+## Replays, and frames that match twice
+
+A frame that also matches one of another meter's last 512 used counters is taken for a replay, unless the shard still knows that meter's frame, and it differs. So is one that matches an older one, unless its own counter is among its meter's next 32.
+A frame that matches two expected counters waits until another frame has used one of them. So a chance match can [cost a real frame](../docs/known-issues.md#lost-readings), but hardly unless two meters at one address are in step.
+A frame that came ahead of its station's backlog can wait for the meter's next frame, or for that silence, even though the backlog has arrived.
+
+## Stakes
+
+A frame stakes one trial for each meter at its address that expects its counter, since that is what its failure would cost. A full bucket has 640 trials, or 80 if 27 million meters have 384 shards.
+A frame is believed only while its bucket has twice the stake, or 128 trials, or half of its opening balance.
+
+A larger stake than that is a crowd's. It is paid from the upper halves of all six buckets for intact frames, and is charged to no station, so foreign frames among a crowd stop no meter at another address.
+Only [so many meters may share an address](../docs/meters.md#sessions) that full buckets can pay their stake. No bucket is ever overdrawn.
+
+## Lists with wrong keys
+
+A list with wrong keys makes each meter's first frame fail. Once the bucket for imported counters is below 40%, each such failure makes the next few first frames wait, so that the bucket lasts for the corrected list and for later ones.
+A sound meter's first frame that comes among those failures may wait too. It is delivered with the meter's second frame, or once the meter has been silent for 8 to 12 hours and the bucket has refilled.
+If the bucket cannot judge a first frame within 72 hours, the frame waits until it can, whether it matches or not. That too needs kept frames to take under a sixteenth of their room, and its shard to be open and running.
+
+Those failures are charged to the stations that heard the frames, and can shut them out. So a shard remembers what the last 1,024 such frames cost, until that bucket is full again.
+When keys are put at such a frame's address, it is judged as if its station owed nothing, and a failure is charged as usual. If the station is shut out, that failure makes only its own frames wait. If the frame is delivered, its station no longer owes what it cost.
+Once the station is no longer shut out, the rest of the corrected list's frames are tried again, a second after the import ends. The bucket gets nothing back, so the cap is the same.
+
+## Tests of failures
+
+1. A counter gets one test while it is among its meter's next 32, and one while it is skipped and at most 512 behind. A *mark* records that, whatever the outcome. Any other failure is charged as usual.
+2. A test costs nothing if the MIC's first byte is right. Otherwise it costs 32 trials one time in 32, by a draw that only the network key can foretell. So a wrong frame pays one trial on average, and a station that sees no charge has learnt almost nothing.
+3. What it has learnt makes a later guess up to 32/31 times likelier. So from then on, each of the shard's trials costs that much more for each test that a counter can have had. That includes the trials of tags, which begin with the MIC.
+
+| restores and accepted losses in the cluster's past | tests that a counter can have had | price of a trial |
+|---|---|---|
+| None | 2 | 1.07 |
+| One | 6 | 1.21 |
+| Each further one | 2 more | 6.6% more |
+
+Marks are replicated with the buckets, and both children of a split get them. A restore forgets some, which is why it raises the price. The price also allows for one restore that the cluster does not know of, as when a backup is restored twice. Each further one of that kind can add 6.6% to the risk.
+So the buckets still count all of the risk, and [the sum](../docs/risk.md#the-sum) does not change. [The journal](plain-refund.md) has the proof.
+
+## The price of a repair
+
+The price rises with each expected cost, and falls with time, until those costs equal an allowance. That allowance is the shard's whole income while the bucket is full, and an eighth of it when the bucket is half full. A new leader's price settles within about a minute. A new cluster's buckets are full, so a large fleet recovers a few points more in its first days than later.
+While further copies of a frame may still come, the price is four times as high.
