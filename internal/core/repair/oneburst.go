@@ -85,7 +85,7 @@ func (b *burstSearch) oneBurstFrom(from int) {
 	b.run(s.tailLine, from)
 	// Other copies say where a burst is, and swapsAndBurst goes deep there. They
 	// say little of a tail that all have lost.
-	if !s.lone && len(s.view.others) == 0 {
+	if len(s.copies) > 1 && len(s.view.others) == 0 {
 		b.moving.least, b.staying.least = max(b.moving.least, groupedOdds), max(b.staying.least, groupedOdds)
 	}
 	for _, ln := range s.view.lines {

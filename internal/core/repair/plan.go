@@ -42,7 +42,7 @@ const usualGain = 3
 func (s *search) follow(effort Effort, work int) (least float32) {
 	p := &plans[effort]
 	s.plan, s.least, s.limit, s.sure, s.likely = p, p.lone, s.work+work, false, false
-	if !s.lone {
+	if len(s.copies) > 1 {
 		s.least = p.group
 	}
 	s.leastBlind = blindWorth
@@ -144,33 +144,12 @@ func (s *planner) full(effort Effort) {
 			s.scatter.scattered(3, 4, least)
 		})
 		s.apart(runsWork, func() { s.alone(2, s.pairs.twoRuns) })
-		if s.lone {
+		if len(s.copies) == 1 {
 			s.apart(runsWork, func() { s.alone(1, s.pairs.threeCells) })
 		}
 	}
-	s.struckAlike()
 	s.deepGroup()
 }
-
-// struckAlike searches a group's best copies as if each were alone. One interferer spoils the same symbols
-// at every station, and often to the same values, so that the copies' differences show little of the damage.
-func (s *planner) struckAlike() {
-	if s.lone || s.likely || s.sparing || s.priors.costs[longSymbols] > interferedRarest {
-		return
-	}
-	s.least, s.lone = s.plan.lone, true
-	s.apart(runsWork, func() {
-		s.alone(2, func() {
-			s.burst.oneBurst()
-			s.pairs.twoRuns()
-			s.pairs.threeCells()
-		})
-	})
-	s.lone = false
-}
-
-// interferedRarest is the highest cost of other frames in the network's damage at which copies are taken to be struck alike.
-const interferedRarest = 3
 
 // fullGroup goes deeper by stages, so that a flood of unlikely candidates at one place
 // cannot use up the work before a good solution at another is reached.

@@ -27,7 +27,6 @@ type search struct {
 	leastBlind  float32 // and of one whose counter cannot be judged here
 	work, limit int
 	worked      int  // in all earlier searches
-	lone        bool // each copy is searched as if it had no siblings
 	likely      bool // a new offer is Likely
 	sure        bool // an offer is so likely that looking further is wasted
 
@@ -74,7 +73,7 @@ func (s *search) start(c *code, copies []Copy, hints Hints) bool {
 			distinct = append(distinct, one)
 		}
 	}
-	s.copies, s.lone = distinct, len(distinct) == 1
+	s.copies = distinct
 
 	s.assume(hints.AddrMask, hints.AddrBits)
 	return len(s.copies) > 0

@@ -18,10 +18,8 @@ const (
 
 // triples is runPairs for every three symbols of which no two are neighbours. It is built when first needed.
 type triples struct {
-	once   sync.Once
-	cells  [][3]uint8
-	chunks []frame.Marks
-	hashes [64][]byte
+	once sync.Once
+	sets cellSets[[3]uint8]
 }
 
 func (c *code) hasTriples(ln *line) bool {
@@ -38,8 +36,7 @@ func (t *triples) need(c *code, ln *line) {
 func (t *triples) extend(ln *line, b *wordBasis, cells []uint8, chunks frame.Marks) {
 	from := 0
 	if len(cells) == 3 {
-		t.cells, t.chunks = append(t.cells, [3]uint8(cells)), append(t.chunks, chunks)
-		b.appendHash(&t.hashes)
+		t.sets.add([3]uint8(cells), chunks, b)
 		return
 	} else if len(cells) > 0 {
 		from = int(cells[len(cells)-1]) + 2
@@ -63,28 +60,24 @@ func (s *pairSearch) threeCells() {
 	s.supposing(s.hasTriples, func(ln *line, syndrome uint64, least float32) {
 		t := &ln.triples
 		t.need(s.code, ln)
-		for at := range s.sieve(t.hashes[:], vec{Lo: syndrome}) {
-			if s.view.marks&^t.chunks[at] == 0 {
-				s.solveTriple(ln, t.cells[at], syndrome, least)
-			}
-		}
+		t.sets.sieve(s, syndrome, func(cells [3]uint8) { s.solveTriple(ln, cells, syndrome, least) })
 	})
 }
 
 func (s *pairSearch) solveTriple(ln *line, cells [3]uint8, syndrome uint64, least float32) {
-	var b wordBasis
-	n := 0
+	columns := make([]uint64, 0, 3*maxSF)
 	for _, i := range cells {
-		for _, column := range ln.runPairs.columns[ln.anchors[i].from:ln.anchors[i].next] {
-			b.add(column, 1<<n)
-			n++
-		}
+		columns = append(columns, ln.runPairs.columns[ln.anchors[i].from:ln.anchors[i].next]...)
 	}
-	s.work += n * n
-	left, flips := b.reduce(syndrome, 0)
-	if left != 0 {
+	if s.work += len(columns) * len(columns) / 3; !spans(columns, syndrome) {
 		return
 	}
+	var b wordBasis
+	for n, column := range columns {
+		b.add(column, 1<<n)
+	}
+	s.work += len(columns) * len(columns)
+	_, flips := b.reduce(syndrome, 0)
 	p, wrong := s.draft(), wrongSymbols{count: len(cells)}
 	for _, i := range cells {
 		width := len(ln.cell(int(i)))
@@ -95,4 +88,17 @@ func (s *pairSearch) solveTriple(ln *line, cells [3]uint8, syndrome uint64, leas
 	if odds := s.view.evidence - s.priors.costs[loneSymbols] - ln.loneCost(wrong); odds >= least && (s.equations <= counterAt || s.passes(p)) {
 		s.offer(odds)
 	}
+}
+
+// spans reports whether some of three cells' columns add up to a word. Nearly every triple that passes the sieve fails here, so it has no branch to mispredict.
+func spans(columns []uint64, word uint64) bool {
+	var space [3*maxSF + 1]uint64
+	rest := append(append(space[:0], columns...), word)
+	for ; len(rest) > 1; rest = rest[1:] {
+		row, pivot, later := rest[0], bits.TrailingZeros64(rest[0])&63, rest[1:]
+		for i, v := range later {
+			later[i] = v ^ row&-(v>>pivot&1)
+		}
+	}
+	return rest[0] == 0
 }

@@ -31,9 +31,7 @@ type run struct{ from, to uint16 }
 type runPairs struct {
 	once    sync.Once
 	columns []uint64 // by position
-	pairs   [][2]run
-	chunks  []frame.Marks // that each pair touches
-	hashes  [64][]byte    // by equation, then by pair
+	sets    cellSets[[2]run]
 }
 
 // supposed returns the equations and the counter as one word.
@@ -49,7 +47,9 @@ func (c *code) runCells(ln *line) int {
 }
 
 // hasRuns reports whether a code is searched for two runs.
-func (c *code) hasRuns() bool { return !c.roomy() && c.layout.Size() <= runsBytes }
+func (c *code) hasRuns() bool {
+	return !c.roomy() && c.spec.Chunks <= leanChunks && c.layout.Size() <= runsBytes
+}
 
 func (p *runPairs) need(c *code, ln *line) { p.once.Do(func() { p.build(c, ln) }) }
 
@@ -80,8 +80,33 @@ func (p *runPairs) add(ln *line, pair [2]run) {
 			chunks |= ln.anchors[i].starts
 		}
 	}
-	p.pairs, p.chunks = append(p.pairs, pair), append(p.chunks, chunks)
-	b.appendHash(&p.hashes)
+	p.sets.add(pair, chunks, &b)
+}
+
+// cellSets has sets of cells by the chunks that they touch, since only those that touch every marked chunk can explain a copy.
+type cellSets[T any] [1 << leanChunks]struct {
+	sets   []T
+	hashes [64][]byte // by equation, then by set
+}
+
+// leanChunks is how many a code has that is not roomy.
+const leanChunks = 4
+
+// add takes the basis of a set's columns.
+func (all *cellSets[T]) add(set T, chunks frame.Marks, b *wordBasis) {
+	all[chunks].sets = append(all[chunks].sets, set)
+	b.appendHash(&all[chunks].hashes)
+}
+
+// sieve visits those that may explain a supposed word.
+func (all *cellSets[T]) sieve(s *pairSearch, syndrome uint64, visit func(T)) {
+	for chunks := range all {
+		if some := &all[chunks]; s.view.marks&^frame.Marks(chunks) == 0 && len(some.sets) > 0 {
+			for at := range s.sieve(some.hashes[:], vec{Lo: syndrome}) {
+				visit(some.sets[at])
+			}
+		}
+	}
 }
 
 // appendHash adds, to each equation's list, its part of a hash that is zero for each row of the basis, and random where that leaves it free.
@@ -137,7 +162,7 @@ func (s *pairSearch) supposing(on func(*line) bool, step func(ln *line, syndrome
 	}
 	// It has few solutions, so even Full can afford the least likely.
 	defer func(least float32) { s.least = least }(s.least)
-	if s.lone {
+	if len(s.copies) == 1 {
 		s.least = min(s.least, runsWorth)
 	}
 	least := s.least - s.priors.gains[0] + c.crowdCost
@@ -153,11 +178,7 @@ func (s *pairSearch) supposing(on func(*line) bool, step func(ln *line, syndrome
 func (s *pairSearch) runsFor(ln *line, syndrome uint64, least float32) {
 	p := &ln.runPairs
 	p.need(s.code, ln)
-	for at := range s.sieve(p.hashes[:], vec{Lo: syndrome}) {
-		if s.view.marks&^p.chunks[at] == 0 {
-			s.solveRuns(ln, p.pairs[at], syndrome, least)
-		}
-	}
+	p.sets.sieve(s, syndrome, func(pair [2]run) { s.solveRuns(ln, pair, syndrome, least) })
 }
 
 func (s *pairSearch) solveRuns(ln *line, pair [2]run, syndrome uint64, least float32) {
