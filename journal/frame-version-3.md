@@ -56,6 +56,18 @@ We took the layout that is best on every column of demodulated damage, since tha
 
 The groups are in nibbles and not in shares of the frame, so the layout is the same at every data rate. In a short frame no slot comes later than in `spread`.
 
+## The result
+
+These are from `sim score` on whole logs, with 5,100 or 8,200 lost readings. Release 0.7 is first in each cell.
+
+| water readings | the quoting half | the fitting half | all masks, laid on as in the first measurement |
+|---|---|---|---|
+| `day`, where the goal was 89 | 78.5, 87.7 | 80.7, 89.9 | 80.2, 89.0 |
+| `storm`, where it was 97 | 94.7, 96.5 | | 94.6, 96.8 |
+
+On `bytes` it recovers 97.2 / 98.2, where version 2 has 98.5 / 99.1. On `day` the search takes about half the time, and under a third of the failed trials.
+Three nodes, of which one was killed, took 14,000 readings of version 3 with FOpts, noise and retransmissions. None was wrong, repeated or missed though clean.
+
 ## What is left
 
 These are the misses of 16:4, 36:1.75 on the fitting half, by a count that is told which symbols are wrong, and takes the whole reading for known:
