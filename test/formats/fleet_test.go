@@ -285,7 +285,7 @@ func consumerOf(round int) string { return fmt.Sprint("billing/", round) }
 // spooled is the session whose next two readings wait in the stored spool.
 func spooled() session { return newSession(0, 5, 0) }
 
-// forTheServer is the frame that waits in the spool for the network server, from v3 on. It has been delivered.
+// forTheServer is the frame that waits in the spool for the network server, from v3 to v8. It has been delivered.
 func forTheServer() []byte { return newSession(0, 3, 0).report(0).Frame }
 
 func (s *site) answerPath(name string) string { return s.path("answers/" + name + ".json") }

@@ -214,7 +214,7 @@ func (s *site) checkpoint(nodes ...*localcluster.Node) {
 	}
 }
 
-// spool runs an agent while the cluster and the network server are down.
+// spool runs an agent while the cluster is down.
 func (s *site) spool() {
 	agent, address := s.agent(semtechtest.Listen(s).LocalAddr().String())
 	forwarder := semtechtest.NewGateway(s, gateway, address)
@@ -222,10 +222,6 @@ func (s *site) spool() {
 	for fcnt := range uint32(2) {
 		forwarder.Push(semtechtest.Heard(spooled().report(nextCounter+fcnt).Frame, 0, fcnt, 868.1))
 	}
-	forwarder.Push(semtechtest.Heard(forTheServer(), 1, 2, 868.1))
-	await.Until(s, "the network server's frame is spooled", func() bool {
-		return slices.ContainsFunc(must(filepath.Glob(s.path("spool/network-server/*.spool*"))), func(path string) bool { return must(os.Stat(path)).Size() > 0 })
-	})
 	s.check(agent.Stop(s.ctx))
 }
 

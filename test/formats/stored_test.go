@@ -249,7 +249,7 @@ func noDeliveredCounterReopens(t *testing.T, golden string, s *site) {
 	want[string(spooled().payload(nextCounter+1))] = true
 	server := semtechtest.NewNetworkServer(t)
 	s.agent(server.Address())
-	if hasLaterMeters(golden) {
+	if hasLaterMeters(golden) && slices.Index(versions, golden) < 8 { // later agents keep no spool for the server
 		await.Until(s, "the network server gets its frame", func() bool {
 			return slices.ContainsFunc(server.Record().Uplinks, func(u semtechtest.Uplink) bool { return bytes.Equal(u.Data, forTheServer()) })
 		})
