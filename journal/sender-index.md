@@ -54,3 +54,5 @@ often go unheard they get up to ten, as far as 540 MB allows.
 
 These are from `go test -bench 'Reading|Index' ./internal/core/history -meters 27000000` (with `-benchtime 18000000x`
 for learning), on one core of a busy AMD EPYC.
+
+These figures are of a table that was filled once. One that is in use lost far more, so an entry now has [two buckets](two-buckets.md).
