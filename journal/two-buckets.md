@@ -52,7 +52,9 @@ A look-up reads twice the entries. Among 8M meters (`BenchmarkIndex`, two runs e
 | False hits, a look-up | 0.010 | 0.020 |
 | Look up, ns | 385, 401 | 442, 452 |
 
-No spare bit can halve the false hits again, since 14 entries of 36 bits fill the line. They cost few trials. By `sim score`, seed 7101, before and after both changes:
+No spare bit can halve the false hits again, since 14 entries of 36 bits fill the line. So the test of a full index now allows 0.03 where it allowed 0.025, and measures 0.028. That is a trade.
+
+It costs up to 3% more failed tag trials. `sim score` counts those, since its index is as full as a whole fleet's, and it tries the silent meters at a false hit's address. With seed 7101, before and after both changes:
 
 | case | lost readings | recovered | failed tag trials |
 |---|---|---|---|
