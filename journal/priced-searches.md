@@ -39,7 +39,7 @@ So the test for noise stays, at 0.6 µs a report in a noisy crowd. With rewritte
 
 ## Recovery
 
-These are readings recovered in `sim score`, on a seed that nothing had been tuned to, with 25% noise unless marked *. The decoder changed meanwhile, so each pair has the same one. No reading was wrong.
+These are readings recovered in `sim score`, with 25% noise unless marked *. The seed is the one from which I chose the classes and the price. The decoder changed meanwhile, so each pair has the same one. No reading was wrong.
 
 | `full`, in a storm | lost | without | with prices, sift and lobby |
 |---|---|---|---|
@@ -60,7 +60,10 @@ These are readings recovered in `sim score`, on a seed that nothing had been tun
 The bold figure is 0.14 points down. The searches that were left out made 5 finds in the other run. The two runs also differ in which meters had a model, so I take the rest for a luckier fit, but did not prove it.
 All eight cases of the test of backlogs recovered just the same counts. The rows for `lost-tail` and `collision` were scored before the scorer's leaders used the lobby.
 
-On a cluster, 0.7 and the final code recovered 72.55% and 72.58% of rewritten readings, 73.79% and 73.76% of random ones, 94.59% and 94.66% in the demodulated storm, and 84.87% and 84.91% of `plain` ones.
+On a new seed, with about 19,300 lost readings each, 0.7's search and the final code with its later decoder recovered 71.65% and 71.58% of rewritten readings, 94.25% and 94.42% with a leak in each,
+88.59% and 88.71% of gas readings under `fading`, and 80.99% both of `lean` frames with random payloads under `symbols`.
+
+On a cluster, with further seeds, 0.7 and the final code recovered 72.55% and 72.58% of rewritten readings, 73.79% and 73.76% of random ones, 94.59% and 94.66% in the demodulated storm, and 84.87% and 84.91% of `plain` ones.
 An earlier pair for rewritten readings, on nodes that were short of CPU, gave 72.20% and 72.08%.
 
 ## What each change gains
@@ -107,7 +110,7 @@ The second column's first figures are of the commit before the prices. These nod
 With 79,000 reports a second and 25% noise, the nodes were saturated: 0.7 took 42.9 µs over the whole run and recovered 98.51%, and the final code 38.0 µs and 98.89%. Delivery's median fell from 496 to 331 ms, and its p99 rose from 1.5 to 1.7 s.
 
 **What stands in the way.** Without noise or crowds there was little to take: this half fell by an eighth, and is still thirty times the search's limit of 0.44 µs.
-Its largest item is the decoder, about half of it in Full searches, which bring 0.6 points of recovery. Most other searches prove needless once a sibling comes, but waiting for that sets delivery's 99th percentile. Nothing else has a part over 0.7 µs.
+Its largest item is the decoder, about half of it in Full searches, which bring 0.6 points of recovery. Most other searches prove needless once a sibling comes, but waiting for that sets delivery's 99th percentile. Nothing else has a part over 1 µs.
 `plain` gained least, since its time is in building the trellis.
 
 ## Tried and dropped
