@@ -29,10 +29,9 @@ The nodes are this release's in both columns. Each row is one run of each, side 
 |---|---|---|---|---|---|
 | 1 s | 1 min | 45 | 0 | 0 | 0 |
 | 15 s | 1 min | 675 | 0 | 0 | 345 |
-ROW2M
+| 2 min | 1 min | 5,400 | 5,400 | 187 | 6,394 |
 | 3 min | 3 min | 8,100 | 8,100 | 7 | 9,008 |
 | 15 min | 15 min | 40,500 | 40,515* | 43* | 46,345 |
-ROW1H
 | 5 s, with the nodes frozen too | 1 min | 225 | 0 | 0 | 0 |
 | 2 min, with the nodes frozen too | 1 min | 5,400 | 5,400 | 828 | 5,702 |
 
@@ -40,7 +39,7 @@ With 0.7 nothing was in doubt in any run. Now all that the server lacks is in do
 
 \* In these runs the stand-in took two meters at one address for one, and the fleet has 15 such pairs. That drops 15 frames in each round: 30 in the first row and 75 in the second, of which the last 15 are not in doubt. It looked like a bug of the product until both releases showed the same 15.
 
-0.7 loses everything once an outage lasts as long as the meters' interval. Its spool goes oldest first at 30 frames a second, and the live frames come in the same order at 33. These meters send like clockwork, which is the worst case for it.
+0.7 loses everything once an outage lasts as long as the meters' interval. Its spool goes oldest first at 30 frames a second, and the live frames come in the same order at 33. These meters send like clockwork, which is the worst case for it and a good one for the forwarder. What is still lost is overtaken, presumably through a gateway that did not hear the meter during the outage. That was not traced.
 
 The last row stands for gateways that lose their uplinks. A live frame then reaches the cluster before its meter's backlog does, and the forwarder cannot know that more is coming.
 The stand-in also counts what The Things Stack's 32 workers for a gateway would drop. That was one frame in two of the short runs and none in the others. The starred rows include it.
@@ -63,7 +62,7 @@ None of these was built.
 
 - A meter that missed a frame gets no timely downlink while the forwarder catches up, and its withheld readings are late, and so in doubt.
 - A clean `plain` reading reaches the cluster one round trip to the server later, and a kill of the agent loses the reports that wait for that.
-- A device that the cluster does not know loses its spool. One script of the earlier finds, `hours-ignore-servers-spool`, now needs a forwarder: [the patch](bugs/adapted-script-late-frames.patch) starts one, and then no frame is lost.
+- A device that the cluster does not know loses its spool, and so does every frame where no forwarder runs. The agent keeps 1,024 of the latter. At first a restart lost those too, until a model that checked the changed tests saw that a case had been dropped. One script of the earlier finds, `hours-ignore-servers-spool`, now needs a forwarder: [the patch](bugs/adapted-script-late-frames.patch) starts one, and then no frame is lost.
 
 ## A wrong turn
 

@@ -86,7 +86,7 @@ func (a *agent) start(ctx context.Context, tasks *errgroup.Group, size allowance
 		a.relay = newRelay(ctx, relayConfig{server: semtech.ByName(a.NetworkServer), local: a.Forwarder, report: a.toCluster.put, resend: a.resender.offer,
 			forwarding: a.Triage.Learned.forwarding, throttle: throttle, counts: &a.counts}, log)
 		tasks.Go(func() error {
-			a.resender.sendLeftover(ctx, filepath.Join(a.SpoolDir, leftoverSpool), log)
+			a.resender.keepLeftover(ctx, filepath.Join(a.SpoolDir, leftoverSpool), log)
 			return nil
 		})
 	}

@@ -5,23 +5,55 @@ import (
 	"errors"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"time"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/station/semtech"
 	"fernmoor.example/reweave/internal/station/spool"
 )
 
-// leftoverSpool is the directory, within the spool's, in which agents up to release 0.7 kept the frames that the network
-// server had missed. Each report there holds, as its frame, a PUSH_DATA header and one rxpk. No forwarder owes the server those.
+// leftoverSpool is the directory, within the spool's, of the frames that a stopping agent had yet to send again. Agents up to release 0.7
+// kept all that the network server had missed there. Each report holds, as its frame, a PUSH_DATA header and one rxpk. No forwarder owes the server those.
 const leftoverSpool = "network-server"
+
+// keepLeftover sends what the last run has left, and after close leaves what this one has not sent.
+func (r *resender) keepLeftover(ctx context.Context, dir string, log *slog.Logger) {
+	r.sendLeftover(ctx, dir, log)
+	<-r.closed
+	if len(r.waiting) == 0 { // which no longer changes
+		return
+	}
+	if err := r.save(dir); err != nil {
+		r.counts.turnedAway.Add(uint64(len(r.waiting)))
+		log.Warn("cannot save the frames that the network server has missed", "error", err)
+	}
+}
+
+func (r *resender) save(dir string) error {
+	now, id := time.Now(), leastID+rand.Uint64N(firstIDs)
+	s, err := openSpool(dir, math.MaxInt64, now, spool.ThisBoot())
+	if s == nil {
+		return err
+	}
+	for _, f := range r.waiting {
+		stored := semtech.Datagram{Version: semtech.Version, Gateway: f.gateway, JSON: []byte(f.rxpk)}.Bytes()
+		if id++; len(stored) > spool.MaxFrameBytes {
+			r.counts.turnedAway.Add(1)
+		} else if _, err := s.Append(&api.Report{Id: id, Frame: stored}, now); err != nil {
+			return errors.Join(err, s.Close(now))
+		}
+	}
+	return s.Close(now)
+}
 
 // sendLeftover sends such a spool, and then removes it. What is unsent when ctx ends stays for the next run.
 func (r *resender) sendLeftover(ctx context.Context, dir string, log *slog.Logger) {
 	for trouble := newComplaint(); spool.HasSegments(dir); {
 		if err := r.drain(ctx, dir); err != nil {
-			trouble.log(log, slog.LevelWarn, "trouble with the frames that an earlier agent has spooled", "error", err)
+			trouble.log(log, slog.LevelWarn, "trouble with the frames that an earlier run has left", "error", err)
 		}
 		if !pause(ctx, retryEvery) {
 			return

@@ -4,8 +4,8 @@ import (
 	"context"
 	"log/slog"
 	"net/netip"
+	"path/filepath"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,6 +16,7 @@ import (
 	"fernmoor.example/reweave/internal/lab/long"
 	"fernmoor.example/reweave/internal/station/semtech"
 	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
+	"fernmoor.example/reweave/internal/station/spool"
 )
 
 // watchedRelay has what a relay has given to the cluster and to the resender.
@@ -146,11 +147,11 @@ func TestAStopWaitsForTheServersLastAnswers(t *testing.T) {
 	t.Parallel()
 	server := semtechtest.NewNetworkServer(t)
 	server.SetDelay(2 * tick)
-	await.Until(t, "a stop that loses nothing", func() bool { // a busy machine may make the server slower than any wait
-		r := start(t, Config{SpoolDir: t.TempDir(), NetworkServer: server.Address()})
+	await.Until(t, "a stop that leaves no file", func() bool { // a busy machine may make the server slower than any wait
+		dir := t.TempDir()
+		r := start(t, Config{SpoolDir: dir, NetworkServer: server.Address()})
 		r.Push(heardAs([]byte{unconfirmedUp, 1}, 1))
-		log := r.stop()
-		requireLogged(t, log, "passed=1 ")
-		return strings.Contains(log, "never_passed=0 ")
+		requireLogged(t, r.stop(), "passed=1 ")
+		return !spool.HasSegments(filepath.Join(dir, leftoverSpool))
 	})
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // A frame that the network server has missed is the forwarder's to send. The agent tries again only those that no forwarder
-// will get: the cluster is told nothing of them, or has no forwarder. It keeps few, and only in memory.
+// will get: the cluster is told nothing of them, or has no forwarder. It keeps few, in memory until it stops.
 
 // maxResent frames take a quarter of a megabyte.
 const maxResent = 1024
@@ -26,24 +26,24 @@ func withoutJoins(uplinks []semtech.Uplink) []semtech.Uplink {
 type resender struct {
 	pusher *semtech.Pusher
 	counts *resendCounters
+	closed chan struct{}
 
 	mu      sync.Mutex
-	waiting int
-	held    []*resent // from the pusher. While there are any, release is due
-	closed  bool
+	waiting []*resent                 // oldest first, without those that are stored
+	held    []*resent                 // from the pusher. While there are any, release is due
 	latest  map[frame.DevAddr]*resent // of each meter
 }
 
 // newResender takes the relay's throttle, which a shared agent's gateways have in common.
 func newResender(address string, gateway uint64, throttle *semtech.Throttle, counts *resendCounters, log *slog.Logger) *resender {
-	return &resender{counts: counts, latest: map[frame.DevAddr]*resent{}, pusher: semtech.NewPusher(semtech.PusherConfig{
+	return &resender{counts: counts, closed: make(chan struct{}), latest: map[frame.DevAddr]*resent{}, pusher: semtech.NewPusher(semtech.PusherConfig{
 		Address: address, ResendAfter: 2 * serverPatience, ProbeAs: gateway, GatewayRate: semtech.SpooledRate, Throttle: throttle, Log: log})}
 }
 
 // offer counts the frame as lost if there is no room.
 func (r *resender) offer(gateway uint64, rxpk string) {
 	r.mu.Lock()
-	full := r.waiting >= maxResent
+	full := len(r.waiting) >= maxResent
 	r.mu.Unlock()
 	if full {
 		r.counts.turnedAway.Add(1)
@@ -52,14 +52,14 @@ func (r *resender) offer(gateway uint64, rxpk string) {
 	r.push(gateway, rxpk, false)
 }
 
-// push takes a frame whether or not there is room. One that is stored elsewhere is not lost at close.
+// push takes a frame whether or not there is room. One that is stored already is not saved again.
 func (r *resender) push(gateway uint64, rxpk string, stored bool) *resent {
-	f := &resent{by: r, gateway: gateway, rxpk: rxpk, stored: stored}
+	f := &resent{by: r, gateway: gateway, rxpk: rxpk}
 	r.counts.bytes.Add(int64(len(rxpk)))
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !stored {
-		r.waiting++
+		r.waiting = append(r.waiting, f)
 	}
 	if len(r.latest) >= 2*maxResent {
 		maps.DeleteFunc(r.latest, func(_ frame.DevAddr, last *resent) bool { return last.hasMadeWay(time.Now()) })
@@ -77,8 +77,12 @@ func (r *resender) push(gateway uint64, rxpk string, stored bool) *resent {
 func (r *resender) release() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	select {
+	case <-r.closed:
+		return
+	default:
+	}
 	switch {
-	case r.closed:
 	case !r.pusher.AnsweredSince(time.Now().Add(-r.pusher.Patience())):
 		r.pusher.Probe()
 		time.AfterFunc(tick, r.release)
@@ -92,10 +96,7 @@ func (r *resender) release() {
 
 func (r *resender) close() {
 	r.pusher.Close()
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.closed = true
-	r.counts.turnedAway.Add(uint64(r.waiting))
+	close(r.closed)
 }
 
 // resent is a semtech.Outbound. A server drops a frame that its meter's next one
@@ -104,7 +105,6 @@ type resent struct {
 	by        *resender
 	gateway   uint64
 	rxpk      string
-	stored    bool
 	ahead     *resent // the pusher's goroutine owns it
 	handledAt atomic.Pointer[time.Time]
 }
@@ -129,9 +129,7 @@ func (f *resent) end(outcome *atomic.Uint64) {
 	f.handledAt.Store(new(time.Now().Add(semtech.MeterSpacing)))
 	f.by.mu.Lock()
 	defer f.by.mu.Unlock()
-	if !f.stored {
-		f.by.waiting--
-	}
+	f.by.waiting = slices.DeleteFunc(f.by.waiting, (*resent).isDone)
 }
 
 func (f *resent) RXPK() string        { return f.rxpk }

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/station/semtech"
 	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 	"fernmoor.example/reweave/internal/station/spool"
@@ -33,18 +36,44 @@ func wantFrames(t *testing.T, server *semtechtest.NetworkServer, data []byte, fr
 }
 
 func TestWithNoForwarderTheFramesOfAShortOutageReachTheNetworkServerLater(t *testing.T) {
-	t.Parallel()
 	const frames = 60
-	server := semtechtest.NewNetworkServer(t)
-	r, plain := start(t, Config{SpoolDir: t.TempDir(), NetworkServer: server.Address()}), onAir(t, frame.Plain, 0x26000001)
-	server.SetDeaf(true)
-	r.Push(heardAs(make([]byte, 23), 1)) // a join, which would do harm later
-	for tmst := range uint32(frames) {
-		r.Push(semtechtest.Heard(plain, 1, tmst, 868.1))
-		await.Until(t, "the outage to swallow it", func() bool { return server.Record().Unheard > int(tmst)+1 })
+	for name, restart := range map[string]bool{"one run": false, "across a restart": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			server := semtechtest.NewNetworkServer(t)
+			config := Config{SpoolDir: t.TempDir(), NetworkServer: server.Address()}
+			r, plain := start(t, config), onAir(t, frame.Plain, 0x26000001)
+			server.SetDeaf(true)
+			r.Push(heardAs(make([]byte, 23), 1)) // a join, which would do harm later
+			for tmst := range uint32(frames) {
+				r.Push(semtechtest.Heard(plain, 1, tmst, 868.1))
+				await.Until(t, "the outage to swallow it", func() bool { return server.Record().Unheard > int(tmst)+1 })
+			}
+			if restart {
+				requireLogged(t, r.stop(), "never_passed=0 ")
+				start(t, config)
+			}
+			server.SetDeaf(false)
+			wantFrames(t, server, plain, frames)
+		})
 	}
-	server.SetDeaf(false)
-	wantFrames(t, server, plain, frames)
+}
+
+func TestWithNoForwarderALongOutageCostsTheNetworkServerNoFrames(t *testing.T) {
+	t.Parallel()
+	server := semtechtest.NewNetworkServer(t)
+	server.SetDeaf(true)
+	r := start(t, Config{SpoolDir: t.TempDir(), NetworkServer: server.Address()})
+	for range 2 * maxResent / 16 {
+		r.Push(slices.Repeat([]semtechtest.Packet{heardAs(onAir(t, frame.Plain, 0x26000001), 1)}, 16)...)
+	}
+	log := r.stop()
+	knownbug.Expect(t, "no-forwarder-drops-missed-frames", func() error {
+		if !strings.Contains(log, "never_passed=0 ") {
+			return errors.New("some frames will never reach the server")
+		}
+		return nil
+	})
 }
 
 func TestAnEarlierAgentsSpoolForTheNetworkServerIsSentAndRemoved(t *testing.T) {
