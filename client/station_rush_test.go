@@ -1,12 +1,14 @@
 package client
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/admit"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 // These are one core's part of Fernmoor's cluster, which acknowledges 2.7 times what its stations hear.
@@ -139,7 +141,7 @@ func TestLateReportsCatchUpBesideFreshOnes(t *testing.T) {
 
 // backlogBesideWaitingShards returns how many old reports a busy station sends in the second 10 s for which some of 12 shards refuse its live ones.
 // It is offered so many old ones in each 100 ms, of which oldWaiting in 12 are refused too, and do not count.
-func backlogBesideWaitingShards(t *testing.T, waiting, oldPerTrip, oldWaiting uint64) (sent int) {
+func backlogBesideWaitingShards(t *testing.T, creditBinds bool, waiting, oldPerTrip, oldWaiting uint64) (sent int) {
 	const trip, perTrip, tripsToRefuse, trips, firstOld = 100 * time.Millisecond, 17, 15, 200, 1 << 30
 	onLotRig(t, func(r lotRig) {
 		var id uint64
@@ -155,7 +157,7 @@ func backlogBesideWaitingShards(t *testing.T, waiting, oldPerTrip, oldWaiting ui
 				r.offer(time.Hour, firstOld+uint64(i)*oldPerTrip+n)
 			}
 			refusals := &receipts[i+1]
-			if i < tripsToRefuse { // until the credit binds
+			if i < tripsToRefuse || !creditBinds { // on a quiet node, few reports are in flight, and each waits for its refusal
 				refusals = &receipts[i+tripsToRefuse]
 			}
 			for b := (&batch{more: true}); b.more; {
@@ -177,8 +179,18 @@ func backlogBesideWaitingShards(t *testing.T, waiting, oldPerTrip, oldWaiting ui
 
 func TestBacklogMovesWhileSomeShardsWait(t *testing.T) {
 	for _, waiting := range []uint64{2, 4, 6, 11} {
-		if sent := backlogBesideWaitingShards(t, waiting, 1, 0); sent < 100 {
-			t.Errorf("beside %d waiting shards, %d of 100 old reports were sent", waiting, sent)
+		for _, creditBinds := range []bool{true, false} {
+			moves := func() error {
+				if sent := backlogBesideWaitingShards(t, creditBinds, waiting, 1, 0); sent < 100 {
+					return fmt.Errorf("beside %d waiting shards, %d of 100 old reports were sent", waiting, sent)
+				}
+				return nil
+			}
+			if waiting == 11 && !creditBinds {
+				knownbug.Expect(t, "waiting-shards-slow-backlog", moves)
+			} else if err := moves(); err != nil {
+				t.Errorf("with a credit that binds %t: %v", creditBinds, err)
+			}
 		}
 	}
 }
@@ -187,7 +199,7 @@ func TestADeepBacklogDrainsWhileManyShardsWait(t *testing.T) {
 	const perTrip = 24
 	for _, waiting := range []uint64{4, 6, 8} {
 		sound := int(100 * perTrip * (12 - waiting) / 12)
-		sent := backlogBesideWaitingShards(t, waiting, perTrip, waiting)
+		sent := min(backlogBesideWaitingShards(t, true, waiting, perTrip, waiting), backlogBesideWaitingShards(t, false, waiting, perTrip, waiting))
 		if sent < sound*9/10 {
 			t.Errorf("beside %d waiting shards, %d of the others' %d old reports were sent", waiting, sent, sound)
 		}
