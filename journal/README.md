@@ -25,6 +25,11 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [frame-version-2](frame-version-2.md) | Version 2's tag proves the AppSKey. |
 | [crowded-addresses](crowded-addresses.md) | How many meters may share an address. |
 | [second-pass](second-pass.md) | Unexplained reports are read back from the verdict feed when keys or siblings come. |
+| [demodulated-damage](demodulated-damage.md) | Damage from a receiver that others wrote, its mixes, and how a pilot estimates the share of collisions. |
+| [frame-version-3](frame-version-3.md) | Where the tag and the checks go, and what that costs on the old models. |
+| [decoding-collisions](decoding-collisions.md) | What the decoders gained on that damage, and why unmodified meters gained nothing. |
+| [conformant-profile](conformant-profile.md) | A bound for a profile inside a conformant frame, which is not built. |
+| [risk-rules](risk-rules.md) | The finer rules of the risk budget. |
 
 ## Repair from history
 
@@ -39,6 +44,7 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [plain-refund](plain-refund.md) | A refund for damaged MICs, and its proof. |
 | [plain-repair-risk](plain-repair-risk.md) | The repair of `plain` frames is paid from a seventh bucket, under the same cap. |
 | [plain-search](plain-search.md) | How `plain` frames are searched, and why some goals were missed. |
+| [two-buckets](two-buckets.md) | Why the sender index lost one entry in seven, and how a refill hid that. |
 
 ## The shard
 
@@ -101,6 +107,7 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [dated-erasures](dated-erasures.md) | An erasure's times and keys are stored once, and one function decides by them. |
 | [which-app-key](which-app-key.md) | A frame that cannot show its AppSKey waits until the operator says when that changed. |
 | [who-may-vote](who-may-vote.md) | Why no stale disk or process elects a leader after a growth or a thaw, and where no rule can help. |
+| [work-follows-pace](work-follows-pace.md) | One measure of a node's pace, how work moves by it, and two policies compared. |
 
 ## Storage and formats
 
@@ -127,6 +134,7 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [table-of-levels](table-of-levels.md) | One table has the levels, and code asks for a rule by its name. |
 | [leaving-old-levels](leaving-old-levels.md) | A cluster goes to the last release's level by itself, and keeps its way back. |
 | [shelved-logs](shelved-logs.md) | A replica keeps the log whose checkpoint is missing, and scrubs its saved state. |
+| [old-levels-leave](old-levels-leave.md) | Levels 1 to 5 left the program, and release 0.7 is the migration of older data. |
 
 ## Overload
 
@@ -140,6 +148,9 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [search-in-overload](search-in-overload.md) | Cheap searches are a better use of a core than further reports. |
 | [a-storms-searches](a-storms-searches.md) | Which searches a storm can afford, and in what order. |
 | [storms](storms.md) | Carrying three times the worst storm. |
+| [credit-and-invitations](credit-and-invitations.md) | A shard's answers are its credit, and refused reports are invited back. |
+| [handshakes-after-a-restart](handshakes-after-a-restart.md) | Why restarted nodes never met under dialling stations. |
+| [after-an-overload](after-an-overload.md) | The restless meter, why throughput falls after an overload, and the budget of spare time. |
 
 ## Cost and scale
 
@@ -167,6 +178,9 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [packed-rows](packed-rows.md) | Traces and listings lie in memory without their shared bits. |
 | [the-cost-of-the-new-features](the-cost-of-the-new-features.md) | Garbage had made the main job dearer again, and was halved. |
 | [answers-and-the-pulse](answers-and-the-pulse.md) | Stations keep step with the pulse. |
+| [priced-searches](priced-searches.md) | Searches pay their way in finds, a key stream sifts an address's meters, and noise waits in a lobby. |
+| [wanted-by-a-cover](wanted-by-a-cover.md) | Lists of wanted copies go to nodes that cover all shards. |
+| [a-cheaper-apply](a-cheaper-apply.md) | The index is kept within `Apply`. There is no second path for usual readings, and a leader does not pack for its followers. |
 
 ## Stations, consumers and outside systems
 
@@ -201,6 +215,8 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [shared-agent](shared-agent.md) | One agent serves many gateways. |
 | [pacing-backlogs](pacing-backlogs.md) | The cluster gives stations turns. |
 | [a-pace-for-the-network-server](a-pace-for-the-network-server.md) | A network server gets frames at a fixed pace, and a spool at what is spare. |
+| [one-sender-of-late-frames](one-sender-of-late-frames.md) | The forwarder owns every frame that a network server has missed. |
+| [a-bridge-to-basics-station](a-bridge-to-basics-station.md) | A server allows a gateway one connection, so a bridge holds it for the agent and the forwarder. |
 
 ## Operators
 
@@ -240,6 +256,7 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [final-review](final-review.md) | What a fresh reading of the first server found. |
 | [chance-failures](chance-failures.md) | Two fault tests did not provide the conditions that they stated. |
 | [narrower-excuses](narrower-excuses.md) | What the simulation no longer forgives, and what it still does. |
+| [cheap-load](cheap-load.md) | The player encodes before the load and audits after it, and can crowd its addresses. |
 
 ## Records of runs
 
