@@ -63,6 +63,10 @@ One node was slowed or killed after 6 s. Three nodes had a core each, and took 7
 
 The twelve nodes' p99 was 1.2 to 1.4 s before any fault, so those rows cannot show whether it would be under 1 s. With 105,000 offered, the player and the nodes were both behind before the fault, and 97.3% and 91.3% were recovered at 50% and 25%.
 
+`TestSlowNode` ran later, with the credit of each shard and a cheaper report, at 94,000 reports a second. At 40% and at 10%, p99 was 0.52 and 0.54 s from 10 s on, and 98.6% were recovered.
+
+**One of six at half speed missed its aim of 85%.** Six nodes of half a core took 134,000 of 150,000 reports a second, and with one at a quarter of a core 108,000, which is 80%. An earlier pair gave 78%, and 69% while that node still kept its leaders. The slow node leads nothing, and the limit is then about 90%. The other five lead four or five shards each, and are deeper in overload than the six were, where a report costs more. We did not measure how the rest divides between those two causes.
+
 ## Two policies
 
 Both use the same measure. *Steps* gives up half of the leaders at a time, and takes them back by quarters. *All or nothing* evicts every leader, as TiKV does for a slow store, and returns them together. It is `experiments/pace/all-or-nothing.patch`.
