@@ -86,9 +86,11 @@ So a decoder that was told all that would reach about 93% with that layout, and 
 The obvious version 3 only moves the slots. But the check bytes' CRC runs over the tag and the cargo, so its equations would move too. A blind search would then need each meter's version, twice the tables, and two searches wherever the address is damaged.
 
 So version 3 keeps the equations of version 2 as they are, and solves for up to 83 parity bits at once. Stations, the blind search and the test of a frame's form know nothing of versions.
-The meter pays: the C encoder grew from 3,167 to 3,528 bytes of flash, and from 1,224 to 2,180 of stack. Keeping version 2's parity bits in their places would have needed no new solver, but all 43 would then lie in the second half. We did not build that.
+The meter pays: the C encoder grew from 3,167 to 3,536 bytes of flash, and from 1,224 to 2,188 of stack. Keeping version 2's parity bits in their places would have needed no new solver, but all 43 would then lie in the second half. We did not build that.
 
 A session's row had no bit left, so two unused values of "last heard in" stand for version 3. The two flags of a proof that never came together do the same.
+
+At first nothing tried the kept frames again when the upgrade became final, and the test hid that by sending one more frame. A leader now reviews them all. The hint is not stored, so a leader that has restarted since finds them only by its search from savings.
 
 ## Costs that remain
 

@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/levels"
@@ -46,12 +47,12 @@ func TestFramesOfVersion3WaitForTheUpgradeToBeFinal(t *testing.T) {
 	r, m := (&rig{t: t, upTo: levels.Sixth}).start(), newMeter(1, frame.Full, 0).inVersion(frame.EarlyVersion)
 	r.put(m)
 	r.offer(r.heard(m, 0, 0))
-	r.searchFor(2 * timing.Hold)
+	r.offer(r.heard(m, 1, 0))
+	r.run(10 * time.Minute) // every search of them has ended
 	r.wantTrue(0)
 	r.leader.Raise(levels.Seventh)
 	r.commit()
-	r.offer(r.heard(m, 1, 0))
-	r.searchFor(2 * timing.Hold)
+	r.searchFor(2 * timing.Hold) // and the meter sends no more
 	r.wantTrue(2)
 	r.checkFollower()
 }

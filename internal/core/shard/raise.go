@@ -20,6 +20,7 @@ func (p *parts) migrate() {
 	case levels.Seventh:
 		p.consumers.Exact.Begin()
 		p.sessions.ReadEarlyFrames()
+		p.kept.NoteUpgrade()
 	default:
 		panic(fmt.Sprintf("a shard has no migration to level %d", p.level))
 	}

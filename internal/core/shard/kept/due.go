@@ -64,6 +64,16 @@ func (s *Store) SessionChanged(d Due) {
 	s.TryAgain(d)
 }
 
+// NoteUpgrade says that the frames which wait can now be read in a new way. It is only a hint to leaders, and is not stored.
+func (s *Store) NoteUpgrade() {
+	if s.counts.Waiting > 0 {
+		s.upgradedAt = s.End()
+	}
+}
+
+// WaitsSinceUpgrade reports whether some of those may still wait.
+func (v *View) WaitsSinceUpgrade() bool { return v.Floor() < v.upgradedAt }
+
 // Tried removes the due addresses before a position.
 func (s *Store) Tried(before uint64) {
 	first, end := s.DuePositions()

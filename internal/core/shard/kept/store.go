@@ -44,6 +44,8 @@ type Counts struct {
 //
 // Only a frame that was rebuilt has sources, which are the damaged reports that it came from. Its own report is the last of them, with the rebuilt bytes.
 type View struct {
+	upgradedAt uint64 // see NoteUpgrade
+
 	counts     Counts
 	first, end uint64  // the oldest frame that waits, and the feed's end
 	gone       Offsets // the frames from first on that wait no more

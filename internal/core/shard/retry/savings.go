@@ -26,6 +26,8 @@ type savings struct {
 	*jobs
 	lanes  lanes
 	review review
+	// retriedUpgrade says that this leader has begun the review that an upgrade calls for.
+	retriedUpgrade bool
 	// readAt is when it may have another Round, and reviewed says that the last was a review's.
 	readAt   time.Duration
 	reviewed bool
