@@ -221,7 +221,11 @@ static void compact(struct reweave_frame *out, const struct reweave_session *s, 
 #ifdef REWEAVE_NO_SPREAD /* which leaves out full too */
 #define LAST_PROFILE REWEAVE_STRONG
 #else
+#ifdef REWEAVE_NO_FULL
+#define LAST_PROFILE REWEAVE_SPREAD
+#else
 #define LAST_PROFILE REWEAVE_FULL
+#endif
 
 /* Spread and full
  *
@@ -238,7 +242,8 @@ enum {
     CHECKSUM_EQUATIONS_AT = COUNTER_BITS + PREFIX_BITS,
     CHUNK_EQUATIONS_AT = CHECKSUM_EQUATIONS_AT + LEAN_CHECKSUM_BITS,
     LEAN_EQUATIONS = CHUNK_EQUATIONS_AT + LEAN_CHUNKS,
-    MAX_RESIDUES = 5, /* a control byte and four check bytes */
+    HAS_FULL = LAST_PROFILE == REWEAVE_FULL,
+    MAX_RESIDUES = HAS_FULL ? 5 : 0, /* a control byte and four check bytes */
     MAX_EQUATIONS = LEAN_EQUATIONS + 8 * MAX_RESIDUES,
     SET_BYTES = (MAX_EQUATIONS + 7) / 8,
     SLOTS = 92,
@@ -264,9 +269,13 @@ static void flip_if(uint8_t *bytes, size_t at, unsigned condition)
 /* The residues' equations follow lean's. */
 static void make_set(struct set *set, uint64_t lean, uint64_t residues)
 {
-    put_le(set->bytes, (uint32_t)lean, 4);
-    put_le(set->bytes + 4, (uint32_t)((lean | residues << LEAN_EQUATIONS) >> 32), 4);
-    put_le(set->bytes + 8, (uint32_t)(residues >> (64 - LEAN_EQUATIONS)), SET_BYTES - 8);
+    uint64_t word = lean | residues << LEAN_EQUATIONS;
+
+    for (size_t i = 0; i < SET_BYTES; i++, word >>= 8) {
+        if (i == 8)
+            word = residues >> (64 - LEAN_EQUATIONS);
+        set->bytes[i] = (uint8_t)word;
+    }
 }
 
 /* Gives the columns of a lean frame, from its last bit to its first. In that
@@ -450,7 +459,7 @@ static uint64_t next_residue_column(struct residue_columns *r, size_t at, size_t
 static void spread(struct reweave_frame *out, uint32_t addr, uint32_t fcnt, size_t len, size_t cargo_len,
                    uint8_t control, enum placing placing, const uint8_t mac[BLOCK])
 {
-    const size_t residue_bits = 8 * (len - LEAN_OVERHEAD - cargo_len);
+    const size_t residue_bits = HAS_FULL ? 8 * (len - LEAN_OVERHEAD - cargo_len) : 0;
     struct columns columns = {len, LEAN_CHUNKS, 0, 1, 1};
     struct slots slots = {placing, SLOTS, 0};
     struct residue_columns residues;
@@ -474,7 +483,7 @@ static void spread(struct reweave_frame *out, uint32_t addr, uint32_t fcnt, size
         const unsigned slot = is_slot(&slots, at, len);
         unsigned value = 0;
 
-        feedback = residue_bits > 0 ? next_residue_column(&residues, at, len) >> (64 - residue_bits) : 0;
+        feedback = residue_bits > 0 ? next_residue_column(&residues, at, len) >> (64 - residue_bits) % 64 : 0;
         make_set(&column, next_column(&columns, at), feedback);
         if (at < NWK_ADDR_BITS) {
             value = addr >> at & 1u;
@@ -598,7 +607,7 @@ static bool use_profile(struct reweave_frame *out, size_t msg_len, const struct 
 #ifdef REWEAVE_NO_SPREAD
     (void)msg_len;
 #else
-    if (s->profile == REWEAVE_FULL)
+    if (HAS_FULL && s->profile == REWEAVE_FULL)
         return full(out, msg_len, s->addr, u, usual, most, mac);
 #endif
     if (s->profile == REWEAVE_PLAIN || !usual || len > most)

@@ -29,8 +29,14 @@ func run(t *testing.T, stdin, program string, args ...string) string {
 }
 
 func TestCEncoderMatchesGo(t *testing.T) {
+	t.Run("whole", func(t *testing.T) { compareWithGo(t, "-UREWEAVE_NO_FULL", frame.Full) })
+	t.Run("without full", func(t *testing.T) { compareWithGo(t, "-DREWEAVE_NO_FULL", frame.Spread) })
+}
+
+func compareWithGo(t *testing.T, define string, last frame.Profile) {
+	t.Helper()
 	driver := filepath.Join(t.TempDir(), "driver")
-	run(t, "", "gcc", append(strictC99, "-O1", "-fsanitize=address,undefined", "-fno-sanitize-recover=all",
+	run(t, "", "gcc", append(strictC99, define, "-O1", "-fsanitize=address,undefined", "-fno-sanitize-recover=all",
 		"-o", driver, "testdata/driver.c", "../reweave.c", "-lcrypto")...)
 
 	var everyLength []int // and one too short, and one too long
@@ -39,6 +45,9 @@ func TestCEncoderMatchesGo(t *testing.T) {
 	}
 	var inputs, wants []string
 	for _, l := range slices.Concat(published(), newest.draw(3, allProfiles, 1000, frame.DefaultReadingLen), newest.draw(4, allProfiles, 10, everyLength...)) {
+		if l.session.Profile > last {
+			l.gives = "refused"
+		}
 		inputs, wants = append(inputs, l.given), append(wants, l.gives)
 	}
 	gots := strings.Split(strings.TrimSpace(run(t, strings.Join(inputs, "\n"), driver)), "\n")
@@ -55,6 +64,7 @@ func TestCEncoderMatchesGo(t *testing.T) {
 // The limits are the README's figures, rounded up to allow for other compiler versions.
 func TestEncoderFitsASmallMicrocontroller(t *testing.T) {
 	t.Run("whole", func(t *testing.T) { checkSize(t, "-UREWEAVE_NO_SPREAD", 3712, 2304) })
+	t.Run("without full", func(t *testing.T) { checkSize(t, "-DREWEAVE_NO_FULL", 3328, 1280) })
 	t.Run("without spread", func(t *testing.T) { checkSize(t, "-DREWEAVE_NO_SPREAD", 1664, 640) })
 }
 
