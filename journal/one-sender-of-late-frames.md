@@ -32,12 +32,14 @@ The nodes are this release's in both columns. Each row is one run of each, side 
 | 2 min | 1 min | 5,400 | 5,400 | 187 | 6,394 |
 | 3 min | 3 min | 8,100 | 8,100 | 7 | 9,008 |
 | 15 min | 15 min | 40,500 | 40,515* | 43* | 46,345 |
+| 1 hour | 15 min | 162,000 | 162,015* | 2,340* | 198,627 |
 | 5 s, with the nodes frozen too | 1 min | 225 | 0 | 0 | 0 |
 | 2 min, with the nodes frozen too | 1 min | 5,400 | 5,400 | 828 | 5,702 |
 
 With 0.7 nothing was in doubt in any run. Now all that the server lacks is in doubt, but for the mistake below.
 
-\* In these runs the stand-in took two meters at one address for one, and the fleet has 15 such pairs. That drops 15 frames in each round: 30 in the first row and 75 in the second, of which the last 15 are not in doubt. It looked like a bug of the product until both releases showed the same 15.
+\* In these runs the stand-in took two meters at one address for one, and the fleet has 15 such pairs. That drops 15 frames in each round, which is 30 and 75 in all. Now 15 and 5 of the lacking were not in doubt, which fits those pairs' last frames, but neither run was repeated. It looked like a bug of the product until both releases showed the same 15.
+In the hour's run, 0.7's agents were stopped once every meter had sent again, since the server could use no more of their spools.
 
 0.7 loses everything once an outage lasts as long as the meters' interval. Its spool goes oldest first at 30 frames a second, and the live frames come in the same order at 33. These meters send like clockwork, which is the worst case for it and a good one for the forwarder. What is still lost is overtaken, presumably through a gateway that did not hear the meter during the outage. That was not traced.
 
