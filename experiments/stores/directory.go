@@ -43,7 +43,7 @@ func (s ownDirectory) fill() int {
 		s.Table().ShrinkToFit()
 		s.Table().ShrinkToFit()
 		images := table.Tables{s.Table()}.Capture()
-		must(images.Save(tablefile.New(vfs.System, s.dir), func(w io.Writer) io.Writer { return w }, true))
+		must(images.Save(tablefile.New(vfs.System, s.dir), func(w io.Writer) io.Writer { return w }))
 		images.Release()
 	}()
 	return s.ask()

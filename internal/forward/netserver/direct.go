@@ -63,6 +63,14 @@ func (w *watch) judge(now time.Time) (toSend []*forward.Item) {
 	return toSend
 }
 
+// cameBehindALaterFrame notes a frame that an agent may have passed on. If the cluster had its meter's next one first, so may the
+// server, whose answer then proves nothing. One that was heard far earlier is a backlog, and went to the server long before. It needs the server's mu.
+func (s *Server) cameBehindALaterFrame(r *api.Reading, now time.Time) bool {
+	s.direct.note(uplinkOf(r), r.TimeUnixMs, now)
+	last, _ := s.direct.of(uplinkOf(r).meter)
+	return last.fcnt > r.Fcnt && last.heardUnixMs < r.TimeUnixMs+staleAfter.Milliseconds()
+}
+
 // noteDirect takes frames that agents may have given to the server, ahead of any readings that wait here.
 func (s *Server) noteDirect(frames []*api.Reading) {
 	s.fates.Lock()
@@ -82,7 +90,7 @@ func (s *Server) takeAnswered(v *api.Verdict, now time.Time) {
 	}
 	u := uplink{meter{v.DevEui, v.Session}, v.Fcnt}
 	s.passages.noteAnswered(u, v.TimeUnixMs, now)
-	if d := s.undelivered[u]; d != nil {
+	if d := s.undelivered[u]; d != nil && s.passages.wasAnswered(u) { // and no later frame has gone
 		d.setFate(forward.Delivered)
 	}
 }

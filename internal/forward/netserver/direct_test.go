@@ -1,6 +1,7 @@
 package netserver
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/forward"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 func relayed(p *forward.Item, relay api.Relay) *forward.Item {
@@ -34,6 +36,48 @@ func TestAPlainReadingIsConfirmedOnlyOnceTheServerHasAnsweredSomebody(t *testing
 	if slices.Sort(got); !slices.Equal(slices.Compact(got), []uint32{2, 3}) {
 		t.Errorf("the server got %v", got)
 	}
+}
+
+// One gateway's frame comes after another gateway has passed on the same meter's next.
+func TestAnAnswerToAnOvertakenFrameProvesNothing(t *testing.T) {
+	t.Parallel()
+	behind := func(forgotten bool) error {
+		s, _ := startWary(t)
+		next, overtaken := relayed(freshItem(2), api.Relay_RELAY_ANSWERED), relayed(freshItem(1), api.Relay_RELAY_ANSWERED)
+		send(t, s, next)
+		for age := staleAfter; forgotten && age <= 2*staleAfter; age += staleAfter {
+			s.direct.note(uplink{}, 0, time.Now().Add(2*age))
+		}
+		send(t, s, overtaken)
+		await.Until(t, "its fate", func() bool { return overtaken.Fate() == forward.Delivered || overtaken.Fate() == forward.Unsure })
+		if overtaken.Fate() == forward.Delivered {
+			return errors.New("it counts as delivered")
+		}
+		return nil
+	}
+	if err := behind(false); err != nil {
+		t.Error(err)
+	}
+	knownbug.Expect(t, "late-gateway-frame-is-confirmed", func() error { return behind(true) })
+}
+
+// The forwarder knows only its own way to the server.
+func TestAnEarlierAgentsFrameIsNotConfirmedUnlessTheServerHasIt(t *testing.T) {
+	t.Parallel()
+	s, mock := startWary(t)
+	probe := relayed(freshItem(1), api.Relay_RELAY_OWED)
+	send(t, s, probe)
+	awaitFate(t, forward.Delivered, probe)
+	knownbug.Expect(t, "earlier-agent-cut-off", func() error {
+		for fcnt := range uint32(20) { // a stall of the machine makes it send the frame
+			had, unpassed := len(mock.Record().Uplinks), straightItem(freshItem(2+fcnt))
+			send(t, s, unpassed)
+			if awaitFate(t, forward.Delivered, unpassed); len(mock.Record().Uplinks) == had {
+				return errors.New("it counts as delivered, and nobody has sent it")
+			}
+		}
+		return nil
+	})
 }
 
 func TestAnEarlierAgentsFrameIsVouchedForOnlyIfTheServerAnsweredThroughout(t *testing.T) {
