@@ -304,6 +304,8 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [excuses-in-the-tests-0.7](runs/excuses-in-the-tests-0.7.md) | What the tests let pass, and which of those allowances were narrowed. |
 | [contradictions-in-the-manual-0.7](runs/contradictions-in-the-manual-0.7.md) | Where two pages disagreed, and which of them the code bears out. |
 | `runs/check-of-*-0.7.md` | Other testers' checks of the fixes in release 0.7, and of the tests that changed. |
+| [check-of-changed-tests-0.8](runs/check-of-changed-tests-0.8.md) | A model's check of each test that was changed for 0.8, and of the shortened pages. |
+| [testers/changes-0.8](runs/testers/changes-0.8.md) | What a tester, a model, found in the changes since 0.7, and what held. |
 
 ## Bugs
 
