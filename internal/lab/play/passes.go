@@ -9,14 +9,42 @@ import (
 	"fernmoor.example/reweave/api"
 )
 
-// awaitEarlierPasses returns once no second pass can give a reading from an earlier run's
-// reports. It is for an auditor that cannot work those out, and would call it wrong.
+// awaitEarlierPasses returns once no second pass can give a reading that the auditor cannot work out, and would call wrong.
 func (r *run) awaitEarlierPasses(ctx context.Context) error {
+	if r.knowsEarlier {
+		return nil
+	}
 	owed, err := r.awaitPasses(ctx, 15*time.Minute, "an earlier run's", hasUnexplained)
 	if err == nil && owed > 0 {
 		return errors.New("the cluster still owes second passes; run again once `reweave status` shows none")
 	}
 	return err
+}
+
+// hasOthersMeters reports whether the cluster has sessions that no run has registered. The totals lag, so it must come before this run stores any.
+func (r *run) hasOthersMeters(ctx context.Context) (bool, error) {
+	status, err := r.admin.GetStatus(ctx, &api.StatusRequest{})
+	if err != nil {
+		return false, err
+	}
+	inShard := map[uint32]int{}
+	for _, node := range status.Nodes {
+		for _, replica := range node.Replicas {
+			inShard[replica.Group] = max(inShard[replica.Group], int(replica.GetTotals().GetSessions()))
+		}
+	}
+	others := -r.cast.roster.meters
+	for _, sessions := range inShard {
+		others += sessions
+	}
+	for _, eui := range []uint64{rosterEUI, rosterEUI + 1} {
+		info, err := r.admin.GetMeter(ctx, eui)
+		if err != nil {
+			return false, err
+		}
+		others -= len(info.Sessions)
+	}
+	return others > 0, nil
 }
 
 // awaitImportsPasses keeps a large import's sweep out of the CPU that the run measures. Busy nodes put that off until

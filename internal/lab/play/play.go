@@ -97,6 +97,8 @@ type run struct {
 	nodes   *nodeWatch
 	loadCPU time.Duration // the player's, until the last report was offered
 	result  Result
+	// knowsEarlier says that the auditor can work out every reading that a second pass may still give.
+	knowsEarlier bool
 }
 
 // Register stores the traffic's meters with their earlier readings and plays
@@ -140,10 +142,8 @@ func Run(ctx context.Context, config Config) (Result, error) {
 			return Result{}, err
 		}
 	}
-	if r.Auditor != nil || r.cast.earlier() == nil {
-		if err := r.awaitEarlierPasses(ctx); err != nil {
-			return Result{}, err
-		}
+	if err := r.awaitEarlierPasses(ctx); err != nil {
+		return Result{}, err
 	}
 	if err := r.awaitImportsPasses(ctx); err != nil {
 		return Result{}, err
@@ -189,6 +189,13 @@ func prepare(ctx context.Context, config Config, playsAlone bool) (_ *run, err e
 	r.cast, err = newCast(ctx, r.admin, t, roster, held)
 	if err != nil {
 		return nil, err
+	}
+	if r.Auditor == nil && r.cast.earlier() != nil {
+		others, err := r.hasOthersMeters(ctx)
+		if err != nil {
+			return nil, err
+		}
+		r.knowsEarlier = !others
 	}
 	began := time.Now()
 	told := began
