@@ -1,8 +1,76 @@
 # Where the main job's time goes
 
-## The table
+## Release 0.8
 
-This is the main job at full size: 27 million meters, 1,800 stations, and 30,000 packets a second in a storm, with a node killed. It ran on f0254dc2.
+This is **one run** of the main job at full size, on 3c57c588 with seed 95101: 27 million meters, 1,800 stations, and 30,000 packets a second in a storm, with a node killed.
+The three nodes had 4 cores each of one 32-core AMD EPYC virtual machine, which ran nothing else. The [commands](#release-07) and the [method](#how-it-was-measured) are those of release 0.7's table.
+
+| | import | earlier readings | settling | the storm |
+|---|---|---|---|---|
+| The work | 27M meters | 54M clean reports | No index or pass was seen to be left | 2.66M reports |
+| It took, s | 66.1 | 120.3 | 3.7 | 37.5 |
+| Release 0.7 on another day, s | 61.1 | 130.1 | 58.1 | 37.9 |
+| The limit, s | 1.3 | 6.6 | | 37 |
+| Times the limit | 51 | 18 | | 1.01, but over 50 in CPU |
+| Half, 90% and all of the replicas had finished, s | 66.1, 66.1, 66.1 | 120.2, 120.2, 120.2 | | 35.7, 36.2, 37.2 |
+| The long tail, s | Under 0.25 | Under 0.25 | | 1.0 |
+| Computing, % of the living nodes' cores | 50 | 68 | 4 | 22 |
+| Allocating, collecting and page faults, % | 18 | 6 | 1 | 2 |
+| Sending and receiving, with TLS, % | 3 | 2 | 5 | 5 |
+| In the file system, % | 2 | 2 | 0 | 1 |
+| In Go's scheduler, % | 1 | 1 | 1 | 1 |
+| Idle while the disk works for them, % | 2 | 5 | 0 | 0 |
+| Idle otherwise, % | 23 | 16 | 89 | 69 |
+| The busiest packages, % | `table` 14, `sessions` 8, `registry` 6 | `history` 12, `shard` 7, `table` 7 | | `infer` 3, and 2 each for `table`, `history` and `frame` |
+| Written to disk, and sent, GB | 26.7, 11.8 | 57.5, 17.0 | 0, 0 | 1.5, 1.7 |
+| The disk was busy, % of the time | 27 | 52 | 1 | 6 |
+| The player's cores | 0.2 | 2.1 | 1.6 | 1.5 |
+
+| one report in the storm, ms | typical | slowest 1% | the longest |
+|---|---|---|---|
+| Its receipt | 80 | 151 | 379, at the kill |
+| Its reading's delivery | 71 | 188 | |
+| Its verdict | | 213 | 5,167 |
+
+It recovered 99.15% of the readings with no clean copy. The audit was clean, and nothing was refused. A report took 38.6 µs: the killed node used 12.9 s of CPU, and the others 45.4 and 44.4 s. A node's most memory was 5.75 GB.
+
+The limits are [counted as before](#the-limits), from one new measurement of the machine: 0.28 ms for a synced write, 3.0 GB/s for large ones, 20 µs for a round trip, 1.05 ns for a byte over loopback, 0.39 µs for a key, and 41 ns for a row.
+This disk was twice as fast as the earlier one, which halves the import's limit.
+
+Settling has all but gone, so the three phases before the storm take 190 s in place of 249. The other differences are within the machine's spread: the two runs below imported in 56 and 63 s, and took 123 and 120 s for the earlier readings.
+The first, second and fourth of [the obstacles](#what-stands-in-the-way) still stand.
+
+Not measured: separate machines, a repeat of any run, 0.7 in turn with this commit, and the load past the limit. What the idle cores waited for, and why the last replicas were last, were not traced again.
+
+### A slow node, and demodulated damage
+
+These are one run each, of the same commit on the same machine, with the seeds 95102 and 95103. [The manual](../docs/performance.md#a-slow-node-and-demodulated-damage) has their commands and results. Neither was profiled.
+
+| the 5 s that end at, s | 5 | 10 | 15 | 20 | 25 | 30 |
+|---|---|---|---|---|---|---|
+| **A node is held to one core's time at 10 s.** Receipts at p99, ms | 170 | 122 | 1,101 | 1,510 | 160 | 179 |
+| That node's cores | 1.28 | 1.23 | 0.99 | 0.93 | 0.66 | 0.75 |
+| The other two nodes' cores, together | 2.47 | 2.43 | 2.48 | 3.40 | 3.65 | 3.94 |
+| **Demodulated damage, and a kill at 10 s.** Receipts at p99, ms | 158 | 120 | 229 | 126 | 166 | 148 |
+
+A quarter of 4 cores is four fifths of what the node was using, so this is a mild fault. The node stayed at its cap for about 10 s, and the others then had more of the work. The run shows only 10 s of that state.
+A report took 50.6 µs with the slow node, and 47.8 µs with demodulated damage, whose verdicts took 4.0 s at p99.
+A minute after these runs, 8 and 12 second passes were still owed, so the audits do not cover what those would deliver.
+
+### Against release 0.7
+
+These smaller runs were made earlier, in turn, on cfcafa30. That was before the stations' credit, the index in `Apply` and the later changes to the search, so they do not measure those.
+
+| | release 0.7 | cfcafa30 |
+|---|---|---|
+| CPU for each report, µs: 2M meters, and a storm of 20 s with a kill | 49.8, 42.4, 40.6 | 44.6, 41.7, 60.9 |
+| Reports taken each second, thousands: 3M meters, and an overload with 25% noise | 351, 428, 360 | 376, 370, 176 |
+
+The host withheld CPU in the run that took 60.9 µs. The storms recovered 99.0 to 99.1%. The first two pairs of each row show no clear difference, and cfcafa30's third run is much worse in both.
+
+## Release 0.7
+
+This section and those after it are of release 0.7. This is the main job at full size: 27 million meters, 1,800 stations, and 30,000 packets a second in a storm, with a node killed. It ran on f0254dc2.
 No cluster of separate machines was to be had, so the "machines" are three nodes with 4 cores each of one 32-core virtual machine, which ran nothing else. They share its disk, and talk over loopback.
 
     go run ./experiments/timetable                          # the hardware
