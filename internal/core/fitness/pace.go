@@ -90,6 +90,10 @@ func (p *pace) judge(o *Observations, now Wait, m *meter, started bool) {
 	// A node that starts has its log to replay, which says nothing of its pace.
 	if known && (started || cause != api.Resource_RESOURCE_CPU) {
 		lateness = latenessOf(now, m.mean, usual)
+		// The peers are busy for a second with the work that it has just left them, which says nothing of its own pace.
+		if p.atStep > 0 && now.Longest() > timing.Late {
+			lateness = max(lateness, 1)
+		}
 	}
 	if p.troubled += timing.Watch + o.Held; lateness > 1 {
 		p.late, p.well = p.late+elapsed, max(0, p.well-leastProbation*elapsed/stepAfter)
@@ -172,7 +176,7 @@ func (p *pace) stepDown(o *Observations, cause api.Resource, wait time.Duration,
 	p.late, p.atStep = 0, wait
 	switch gradual := o.Weighed && cause == api.Resource_RESOURCE_CPU; {
 	case draining:
-	case grave || cause == api.Resource_RESOURCE_LINK:
+	case grave || cause == api.Resource_RESOURCE_LINK, !first && wait >= timing.Queue: // its shards refuse reports by then
 		p.giveUp(allSteps, cause)
 	case gradual && p.onTrial > 0: // it was well until it took that step back
 		p.giveUp(p.Steps+1, cause)
