@@ -93,3 +93,13 @@ We had expected steps to win clearly. They do not: while the others have room fo
 - With no limit on the slow nodes (`-slow 6`), four or five of the six were slow at once, and the cluster was under its load. Steps recovered 85%, and a tenth of the reports were given up. Most peers are then no yardstick, so little moves.
 - Work that a node takes back is a trial, and one that fails costs a second or two of late receipts, every 160 s at the least often.
 - A node at 10% costs a fifth or more of the reports 3 to 5 s, until its leaders have left. A dead one costs them under a second.
+
+## The peers' burst hid a slow node
+
+On other cores, `TestSlowNode` failed two of four runs at 40%, with p99s of 8.4 and 2.5 s from 10 s after the fault. The node had kept some leaders for up to 10 s.
+A log of every look showed why. Each step gives the peers a burst of work, as stations reconnect and resend, and their wait rises to between 50 and 190 ms for over a second. Each such look counted as a good one, since work moves only to peers with room, and so undid the progress towards the next step.
+
+After the first step of a trouble, such a look now counts for nothing either way. A step still needs a look at which the peers have room, and the first step is judged as before, so an even overload moves no more than it did.
+A node whose mean wait has reached `timing.Queue` at its second step gives up all its leaders, since its shards are refusing reports by then. The last leader then left 1.2 to 3.8 s after the first step, in three runs, where it had taken 1.6 and 6.6 s. Both runs of the test since have passed, with p99s of 0.32 to 0.54 s.
+
+The test also failed once at 10%, on a busy machine at 112,000 reports a second, and that is not mended. The leaders had left in time, but two nodes had only a fifth of the load to spare, and the backlog of those seconds took until 12 s after the fault.
