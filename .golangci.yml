@@ -33,7 +33,7 @@ linters:
     rules:
       # forbidigo is for the core and for all that the simulation runs.
       - linters: [forbidigo]
-        path-except: internal/(core|replica|store/(feed|tablefile)|server/(node|layout|peers|searcher|hosted|steering|admin|routing|pulse|mesh|intake|feedserver|historian))/
+        path-except: internal/(core|replica|sparetime|store/(feed|tablefile)|server/(node|layout|peers|searcher|hosted|steering|admin|routing|pulse|mesh|intake|feedserver|historian))/
       - linters: [forbidigo]
         path: (_test\.go|intake/(framed|poll_linux)\.go)$
 formatters:

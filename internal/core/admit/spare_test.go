@@ -1,44 +1,72 @@
 package admit
 
 import (
+	"math"
 	"testing"
 	"time"
 )
 
-// share has some workers use one core for as long as their tickets allow, and returns each one's part of the last half of the time.
-func share(s *Spare, lasts time.Duration, workers int, wait func(used float64) time.Duration) (parts []float64) {
+// share has some kinds use one core whenever they may, and returns each one's part of the last half of the time.
+func share(s *Spare, lasts time.Duration, kinds []Work, wait func(used float64) time.Duration) (parts [Works]float64) {
 	const piece = time.Millisecond
-	parts = make([]float64, workers)
-	tickets, used, turn := make([]Ticket, workers), 0.0, 0
-	for now, end := s.at+pulse, s.at+lasts; now <= end; now += pulse {
-		s.update(now, wait(used), 1)
-		worked := time.Duration(0)
-		for idle := 0; worked < pulse && idle < workers; turn = (turn + 1) % workers {
-			if idle++; s.Due(tickets[turn]) {
-				tickets[turn], worked, idle = s.Book(piece), worked+piece, 0
-				if now > end-lasts/2 {
-					parts[turn] += 2 * piece.Seconds() / lasts.Seconds()
+	used, turn := 0.0, 0
+	for now, end := s.earnedAt, s.earnedAt+lasts; now < end; now += piece {
+		if now%pulse == 0 {
+			s.update(now, wait(used), 1)
+		}
+		used -= used * piece.Seconds() / 0.4 // the wait is a mean too
+		for range kinds {
+			turn++
+			if w := kinds[turn%len(kinds)]; s.Wait(now, w) == 0 {
+				s.Book(now, w, piece)
+				if used += piece.Seconds() / 0.4; now >= end-lasts/2 {
+					parts[w] += 2 * piece.Seconds() / lasts.Seconds()
 				}
+				break
 			}
 		}
-		used += (worked.Seconds()/pulse.Seconds() - used) * pulse.Seconds() / 0.4 // the wait is a mean too
 	}
 	return parts
+}
+
+func leaving(left float64) func(float64) time.Duration {
+	return func(used float64) time.Duration {
+		if used > left {
+			return 2 * usualWait
+		}
+		return 0
+	}
 }
 
 func TestSpareWorkGetsWhatLiveWorkLeavesAndNeverStarves(t *testing.T) {
 	var s Spare
 	for _, c := range []struct{ left, least, most float64 }{{2, 0.99, 1.01}, {0.3, 0.18, 0.3}, {-1, 0.9 * leastSpare, 1.1 * leastSpare}, {2, 0.99, 1.01}} {
-		const workers = 20
-		for i, part := range share(&s, 40*time.Second, workers, func(used float64) time.Duration {
-			if used > c.left {
-				return 2 * usualWait
-			}
-			return 0
-		}) {
-			if part*workers < c.least || part*workers > c.most {
-				t.Fatalf("with %v of the core left, worker %d of %d got %.4f", c.left, i, workers, part)
-			}
+		if got := share(&s, 40*time.Second, []Work{Scrub}, leaving(c.left))[Scrub]; got < c.least || got > c.most {
+			t.Errorf("with %v of the core left, the last kind alone got %.4f", c.left, got)
 		}
+	}
+}
+
+func TestScarceTimeIsDividedInTheKindsOrder(t *testing.T) {
+	var kinds []Work
+	var all float64
+	for w := range Works {
+		kinds, all = append(kinds, w), all+weights[w]
+	}
+	parts := share(new(Spare), 2*time.Minute, kinds, leaving(-1))
+	for _, w := range kinds {
+		if want := leastSpare * weights[w] / all; math.Abs(parts[w]/want-1) > 0.1 || w > 0 && weights[w] > weights[w-1] {
+			t.Errorf("%v got %.4f of the core, not %.4f", w, parts[w], want)
+		}
+	}
+}
+
+func TestALongPieceHoldsUpNoOtherKind(t *testing.T) {
+	var s Spare
+	s.update(pulse, time.Second, 1) // which leaves a twentieth of a core
+	s.Book(pulse, Fit, time.Hour)
+	s.Book(pulse, Reader, 2*time.Millisecond)
+	if s.Wait(3*pulse, Reader) > 0 || s.Wait(10*time.Second, Fit) == 0 || s.Wait(time.Minute, Fit) > 0 {
+		t.Errorf("the balances are %v", s.balance)
 	}
 }

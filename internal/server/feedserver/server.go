@@ -21,6 +21,7 @@ import (
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/pki"
+	"fernmoor.example/reweave/internal/sparetime"
 	"fernmoor.example/reweave/internal/store/feed"
 )
 
@@ -33,8 +34,8 @@ type Config struct {
 	Topology func() *api.Topology
 	// Cores is how many the node has.
 	Cores int
-	// Spare, if set, paces the streams that are far behind.
-	Spare *admit.Spare
+	// Spare paces the streams that are far behind. It defaults to that of a calm node.
+	Spare *sparetime.Budget
 	// HangUp closes the connection that a call came on. By default it does nothing.
 	HangUp func(call context.Context)
 	// Replica returns this node's replica of a shard if it is fit to answer,
@@ -75,14 +76,14 @@ type Server struct {
 	api.UnimplementedFeedServer
 	cfg Config
 
-	beats                 [64]beat
-	applied               atomic.Uint64 // a bit for each of those
-	farBehind, catchingUp loop.Lock
-	sending, windows      budget
-	earlier               earlierReaders
-	followers             followerQuota
-	filters               sharedSets
-	attendance            attendance
+	beats            [64]beat
+	applied          atomic.Uint64 // a bit for each of those
+	catchingUp       loop.Lock
+	sending, windows budget
+	earlier          earlierReaders
+	followers        followerQuota
+	filters          sharedSets
+	attendance       attendance
 }
 
 // New returns a server, whose streams move only on its beats.
@@ -94,8 +95,10 @@ func New(cfg Config) *Server {
 	if cfg.CheckShard == nil {
 		cfg.CheckShard = func(context.Context, uint32) error { return nil }
 	}
+	if cfg.Spare == nil {
+		cfg.Spare = sparetime.New(cfg.Process, new(admit.Spare), cfg.Cores)
+	}
 	s := &Server{cfg: cfg, catchingUp: loop.NewLock(max(1, cfg.Cores)), sending: budget{limit: sendingBytes}, windows: budget{limit: windowBytes}}
-	s.farBehind = loop.NewLock(max(1, cfg.Cores))
 	s.earlier.seen = map[string]earlierReader{}
 	s.followers.byCaller, s.filters.sets = map[pki.Identity]int{}, map[setName]*sharedSet{}
 	s.attendance.byName = map[string][]*attendee{}

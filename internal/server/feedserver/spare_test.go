@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/lab/simulation/virtual"
 	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/sparetime"
 	"fernmoor.example/reweave/internal/store/feed"
 )
 
@@ -30,13 +31,14 @@ func TestAReaderThatIsFarBehindWaitsForSpareTimeAndKeepsItsBeat(t *testing.T) {
 	world := virtual.NewWorld(1)
 	process := world.NewProcess()
 	var gauge admit.Gauge
-	s := New(Config{Process: process, Spare: &gauge.Spare, Shards: evenShards(1), Replica: func(uint32) (*Replica, error) {
+	s := New(Config{Process: process, Spare: sparetime.New(process, &gauge.Spare, 1), Shards: evenShards(1), Replica: func(uint32) (*Replica, error) {
 		return &Replica{Readings: records.Numbered(), InTouch: func() bool { return true }, Replaced: func() bool { return false }}, nil
 	}})
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	process.Go(func() { s.Run(ctx) })
-	gauge.Spare.Book(time.Second)
+	gauge.Update(admit.Signals{Now: process.Now(), CPUWait: time.Second}) // which leaves a twentieth of a core
+	gauge.Spare.Book(process.Now(), admit.Reader, time.Second)
 	read := func(offset uint64) (*follower, *batchesWithin) {
 		f, err := s.newFollower(0, false)
 		if err != nil {

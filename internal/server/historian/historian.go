@@ -17,6 +17,7 @@ import (
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/sparetime"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -43,7 +44,7 @@ type Config struct {
 	// Starting, if set, reports whether it needs its CPU to start its shards. The first fit, which takes seconds, then waits.
 	Starting func() bool
 	// Spare, if set, paces the fits once there are models. A backlog makes them stale, just when it needs the CPU itself.
-	Spare  *admit.Spare
+	Spare  *sparetime.Budget
 	Logger *slog.Logger
 }
 
@@ -149,14 +150,14 @@ func (h *Historian) rest() time.Duration {
 
 // fit renews the models, and sizes the index.
 func (h *Historian) fit(ctx context.Context) {
-	for worked := time.Duration(0); h.repay(ctx, worked) && loop.Sleep(ctx, h.cfg.Process, fitEvery); {
+	for loop.Sleep(ctx, h.cfg.Process, fitEvery) && h.cfg.Spare.Await(ctx, admit.Fit) {
 		if h.cfg.Starting != nil && h.cfg.Starting() {
 			continue
 		}
 		began := h.cfg.Process.Now()
 		refill := h.Models.Fit()
-		if worked = 0; h.Predicts() {
-			worked = h.cfg.Process.Now() - began
+		if h.Predicts() {
+			h.cfg.Spare.Book(admit.Fit, h.cfg.Process.Now()-began)
 		}
 		if refill {
 			h.predicts.Store(true)
@@ -177,18 +178,6 @@ func (h *Historian) fit(ctx context.Context) {
 			}
 		}
 	}
-}
-
-// repay books a fit piece by piece, so that no other work waits for all of it. It reports whether ctx lives.
-func (h *Historian) repay(ctx context.Context, worked time.Duration) bool {
-	for ; worked > 0 && h.cfg.Spare != nil; worked -= lookEvery {
-		for ticket := h.cfg.Spare.Book(min(worked, lookEvery)); !h.cfg.Spare.Due(ticket); {
-			if !loop.Sleep(ctx, h.cfg.Process, lookEvery) {
-				return false
-			}
-		}
-	}
-	return true
 }
 
 // indexSize returns how many traces to make room for. Each new size means a

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/shard"
 )
@@ -160,27 +159,4 @@ func TestAFleetThatCannotBePredictedGetsNoIndex(t *testing.T) {
 	if h.Index.Bytes() != small {
 		t.Errorf("the index grew to %d bytes", h.Index.Bytes())
 	}
-}
-
-func TestAFitIsRepaidInSpareTimeWithoutHoldingUpOtherWork(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var gauge admit.Gauge
-		h, repaid := New(Config{Spare: &gauge.Spare}), false
-		go func() { repaid = h.repay(t.Context(), 500*time.Millisecond) }()
-		var other admit.Ticket
-		for now := lookEvery; now < 15*time.Second; now += lookEvery {
-			gauge.Update(admit.Signals{Now: now, CPUWait: time.Second}) // which leaves a twentieth of a core
-			time.Sleep(lookEvery)
-			synctest.Wait()
-			switch {
-			case now == 3*time.Second:
-				other = gauge.Spare.Book(time.Millisecond)
-			case now == 5*time.Second && (repaid || !gauge.Spare.Due(other)):
-				t.Errorf("after %v, that the fit is repaid is %v, and that other work may go on is %v", now, repaid, gauge.Spare.Due(other))
-			}
-		}
-		if !repaid {
-			t.Error("it is never repaid")
-		}
-	})
 }

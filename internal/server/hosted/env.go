@@ -24,6 +24,7 @@ import (
 	"fernmoor.example/reweave/internal/server/metrics"
 	"fernmoor.example/reweave/internal/server/peers"
 	"fernmoor.example/reweave/internal/server/routing"
+	"fernmoor.example/reweave/internal/sparetime"
 	"fernmoor.example/reweave/internal/store/seal"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
@@ -56,6 +57,8 @@ type Config struct {
 	Arrivals  *arrivals.Table
 	Historian *historian.Historian
 	Metrics   *metrics.Node
+	// Spare is the node's time for work that can wait.
+	Spare *sparetime.Budget
 	// Strained reports whether the node is short of CPU.
 	Strained func() bool
 	// Applied hears of each entry that a shard has applied.

@@ -40,6 +40,7 @@ import (
 	"fernmoor.example/reweave/internal/server/searcher"
 	"fernmoor.example/reweave/internal/server/secondpass"
 	"fernmoor.example/reweave/internal/server/steering"
+	"fernmoor.example/reweave/internal/sparetime"
 )
 
 // Node is one running server.
@@ -52,6 +53,7 @@ type Node struct {
 	mesh     *mesh.Mesh
 	router   *routing.Router
 	intake   *intake.Intake
+	spare    *sparetime.Budget
 	searcher *searcher.Searcher
 	replicas *hosted.Set
 	feeds    *feedserver.Server
@@ -80,10 +82,11 @@ func Join(ctx context.Context, cfg Config) (*Node, error) {
 // Open builds the parts, each from those before it, and reads the node's log. If it succeeds, Run must follow.
 func (n *Node) Open() (err error) {
 	n.openFront()
+	n.spare = sparetime.New(n.Process, n.intake.Spare(), n.Cores)
 	others := &peers.Peers{Self: n.ID, Process: n.Process, Mesh: n.mesh, Router: n.router, Connect: n.Network.Peer}
 	models := historian.New(historian.Config{
 		FS: n.FS, Process: n.Process, Path: filepath.Join(n.Dir, "models"), Borrow: others.FullestModels, Logger: n.Logger,
-		Busy: n.atLeast(admit.Defer), Spare: n.intake.Spare(),
+		Busy: n.atLeast(admit.Defer), Spare: n.spare,
 		Starting: func() bool { return n.WithoutModels || n.watcher.Assessment().Mustering },
 		Erased:   func() []uint64 { return n.replicas.ErasedMeters() },
 	})
@@ -94,7 +97,7 @@ func (n *Node) Open() (err error) {
 	n.feeds = feedserver.New(feedserver.Config{
 		Process: n.Process, Node: n.ID, Shards: n.router.Shards, Topology: n.layout.Get, Cores: max(2, n.Cores), HangUp: n.HangUp, CheckShard: others.CheckShard,
 		ForwardingChanged: n.intake.TellForwarding,
-		Spare:             n.intake.Spare(),
+		Spare:             n.spare,
 		TypesOf: func(ctx context.Context, origins []record.Origin) ([]string, error) {
 			return n.admin.TypesOf(ctx, origins)
 		},
@@ -107,7 +110,7 @@ func (n *Node) Open() (err error) {
 		History: n.History, HistoryBytes: n.HistoryBytes, KeptBytes: n.KeptBytes, WaitingBytes: waitingBytes, FeedSegmentBlocks: n.FeedSegmentBlocks, RecentBytes: n.RecentBytes, Exit: n.Exit,
 		Sweeping: n.Sweeping, Limits: n.Limits, Inspect: n.Inspect,
 		Layout: n.layout, Router: n.router, Peers: others, Pool: n.searcher.Pool(), Arrivals: n.searcher.Arrivals(), Historian: models, Metrics: n.metrics,
-		Applied: n.feeds.Applied, Strained: func() bool { return n.intake.Decision().ShortOfCPU }, Keys: keys,
+		Applied: n.feeds.Applied, Spare: n.spare, Strained: func() bool { return n.intake.Decision().ShortOfCPU }, Keys: keys,
 	}, replica.Config{
 		Transport: transport{n.mesh, n.Network, n.feeds}, Marks: n.Marks, KeepVote: n.KeepVote, Cores: n.Cores, DiskBytes: n.LogSizedFor,
 		Lost: func(peer replica.NodeID) bool { return !n.mesh.Alive(uint32(peer)) },
