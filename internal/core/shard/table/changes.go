@@ -52,14 +52,34 @@ func (sh *Shape) storedBytes(c change) int {
 
 // changes is a set, with a bit for each. It covers the rows that a table had at
 // its last image, and later ones will be saved whole anyway.
-type changes []uint64
+type changes struct {
+	bits []uint64
+	// pending have yet to get their bits. Set one by one, each would be a cache miss of its own.
+	pending []change
+}
 
-func newChanges(rows int) changes { return make(changes, (2*rows+63)/64) }
+const mostPending = 1024
 
-func (set changes) add(c change) {
-	if int(c/64) < len(set) {
-		set[c/64] |= 1 << (c % 64)
+func newChanges(rows int) changes { return changes{bits: make([]uint64, (2*rows+63)/64)} }
+
+func (set *changes) add(c change) {
+	n := len(set.pending)
+	if int(c/64) >= len(set.bits) || n > 0 && set.pending[n-1] == c {
+		return
 	}
+	if n >= min(mostPending, len(set.bits)) {
+		set.settle()
+	}
+	set.pending = append(set.pending, c)
+}
+
+// settle returns the bits, with none pending.
+func (set *changes) settle() []uint64 {
+	for _, c := range set.pending {
+		set.bits[c/64] |= 1 << (c % 64)
+	}
+	set.pending = set.pending[:0]
+	return set.bits
 }
 
 // unsaved is how a table's last image differs from the table file: by some changes,
@@ -68,11 +88,11 @@ func (set changes) add(c change) {
 type unsaved struct {
 	width     int // of the rows there; 0 if the table file is empty or another state's
 	savedRows int
-	changes   changes
+	changes   []uint64 // their bits
 }
 
 // add takes over a later set of changes.
-func (u *unsaved) add(later changes) {
+func (u *unsaved) add(later []uint64) {
 	for i, word := range u.changes {
 		later[i] |= word
 	}

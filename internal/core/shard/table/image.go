@@ -70,9 +70,9 @@ func (k *keptRows) add(r Row, data []byte) {
 func (t *Table) capture() *image {
 	im := &image{of: t, stored: t.stored, rows: t.rows, chunks: slices.Clone(t.chunks), short: t.short.capture(), packed: t.packed.capture(t.chunks), unsaved: &t.unsaved}
 	if t.truncated { // a table file can only add rows
-		t.unsaved, t.changes, t.truncated = unsaved{}, nil, false
+		t.unsaved, t.changes, t.truncated = unsaved{}, changes{}, false
 	}
-	t.unsaved.add(t.changes)
+	t.unsaved.add(t.changes.settle())
 	t.changes = newChanges(t.rows)
 	t.image.Store(im)
 	return im

@@ -52,13 +52,10 @@ func (p *Prefetch) AddBytes(data []byte) {
 // AddWord adds a word.
 func (p *Prefetch) AddWord(word *uint64) { p.words.add(word) }
 
-// AddRow adds a row, if there is one, and its bits among the changes.
+// AddRow adds a row, if there is one.
 func (p *Prefetch) AddRow(t *Table, r Row) {
 	if int64(r) < int64(t.rows) {
 		p.AddBytes(lying(t, r))
-	}
-	if int(r/32) < len(t.changes) {
-		p.words.add(&t.changes[r/32])
 	}
 }
 

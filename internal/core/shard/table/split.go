@@ -79,7 +79,7 @@ func (d Division) SplitSparse(s, lower, upper Sparse) {
 	halves[0].finish()
 	halves[1].finish()
 	s.Truncate(0)
-	s.changes = nil
+	s.changes = changes{}
 }
 
 // SplitOwned is Split for a table whose key is a row of the one that was sorted, plus some number.
@@ -122,7 +122,7 @@ func (d Division) split(t *Table, halves [2]*Table, rekey func(row []byte)) {
 		room[side] = room[side][t.width:]
 	}
 	t.Truncate(0)
-	t.changes = nil
+	t.changes = changes{}
 	finish := func(side codec.Side) func() {
 		return func() {
 			clear(room[side]) // the next ShrinkToFit gives it back
