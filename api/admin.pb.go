@@ -197,6 +197,8 @@ type Meter struct {
 	// The operator's own name for the meter, such as its serial number: one line of up to 64 bytes. It stays until the
 	// meter is erased. If absent, the meter keeps its own, and the empty one takes that away.
 	ExternalId *string `protobuf:"bytes,200,opt,name=external_id,json=externalId,proto3,oneof" json:"external_id,omitempty"`
+	// Tags to give it, from format level 7 on. It keeps its others, and an empty value takes one away. They stay until it is erased.
+	Tags []*Tag `protobuf:"bytes,250,rep,name=tags,proto3" json:"tags,omitempty"`
 	// A known meter keeps its own profile, and takes the header that is given.
 	KeepProfile bool `protobuf:"varint,201,opt,name=keep_profile,json=keepProfile,proto3" json:"keep_profile,omitempty"`
 	// The operator does not hold the AppSKey, so app_s_key is empty, and readings are delivered as ciphertext.
@@ -445,6 +447,13 @@ func (x *Meter) GetExternalId() string {
 	return ""
 }
 
+func (x *Meter) GetTags() []*Tag {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
 func (x *Meter) GetKeepProfile() bool {
 	if x != nil {
 		return x.KeepProfile
@@ -676,6 +685,95 @@ func (x *FindMetersRequest) GetExternalIds() []string {
 	return nil
 }
 
+type GetLabelsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DevEuis       []uint64               `protobuf:"fixed64,1,rep,packed,name=dev_euis,json=devEuis,proto3" json:"dev_euis,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLabelsRequest) Reset() {
+	*x = GetLabelsRequest{}
+	mi := &file_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLabelsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLabelsRequest) ProtoMessage() {}
+
+func (x *GetLabelsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLabelsRequest.ProtoReflect.Descriptor instead.
+func (*GetLabelsRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GetLabelsRequest) GetDevEuis() []uint64 {
+	if x != nil {
+		return x.DevEuis
+	}
+	return nil
+}
+
+type MeterLabels struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each of the request's meters.
+	Labels        []*Labels `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MeterLabels) Reset() {
+	*x = MeterLabels{}
+	mi := &file_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MeterLabels) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MeterLabels) ProtoMessage() {}
+
+func (x *MeterLabels) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MeterLabels.ProtoReflect.Descriptor instead.
+func (*MeterLabels) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MeterLabels) GetLabels() []*Labels {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
 type FoundMeters struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without their sessions. Some may have been removed, and several may have one id.
@@ -686,7 +784,7 @@ type FoundMeters struct {
 
 func (x *FoundMeters) Reset() {
 	*x = FoundMeters{}
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +796,7 @@ func (x *FoundMeters) String() string {
 func (*FoundMeters) ProtoMessage() {}
 
 func (x *FoundMeters) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +809,7 @@ func (x *FoundMeters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundMeters.ProtoReflect.Descriptor instead.
 func (*FoundMeters) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{4}
+	return file_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FoundMeters) GetMeters() []*MeterInfo {
@@ -737,7 +835,7 @@ type UplinkFormat struct {
 
 func (x *UplinkFormat) Reset() {
 	*x = UplinkFormat{}
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +847,7 @@ func (x *UplinkFormat) String() string {
 func (*UplinkFormat) ProtoMessage() {}
 
 func (x *UplinkFormat) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +860,7 @@ func (x *UplinkFormat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UplinkFormat.ProtoReflect.Descriptor instead.
 func (*UplinkFormat) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{5}
+	return file_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UplinkFormat) GetReadingBytes() uint32 {
@@ -815,7 +913,7 @@ type GetTicketRequest struct {
 
 func (x *GetTicketRequest) Reset() {
 	*x = GetTicketRequest{}
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +925,7 @@ func (x *GetTicketRequest) String() string {
 func (*GetTicketRequest) ProtoMessage() {}
 
 func (x *GetTicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +938,7 @@ func (x *GetTicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTicketRequest.ProtoReflect.Descriptor instead.
 func (*GetTicketRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{6}
+	return file_admin_proto_rawDescGZIP(), []int{8}
 }
 
 type Ticket struct {
@@ -853,7 +951,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +963,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +976,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{7}
+	return file_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Ticket) GetTicket() []byte {
@@ -898,7 +996,7 @@ type PutMetersRequest struct {
 
 func (x *PutMetersRequest) Reset() {
 	*x = PutMetersRequest{}
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1008,7 @@ func (x *PutMetersRequest) String() string {
 func (*PutMetersRequest) ProtoMessage() {}
 
 func (x *PutMetersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1021,7 @@ func (x *PutMetersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutMetersRequest.ProtoReflect.Descriptor instead.
 func (*PutMetersRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{8}
+	return file_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PutMetersRequest) GetMeters() []*Meter {
@@ -979,7 +1077,7 @@ type PutMetersResponse struct {
 
 func (x *PutMetersResponse) Reset() {
 	*x = PutMetersResponse{}
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1089,7 @@ func (x *PutMetersResponse) String() string {
 func (*PutMetersResponse) ProtoMessage() {}
 
 func (x *PutMetersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1102,7 @@ func (x *PutMetersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutMetersResponse.ProtoReflect.Descriptor instead.
 func (*PutMetersResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{9}
+	return file_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PutMetersResponse) GetAdded() uint32 {
@@ -1124,7 +1222,7 @@ type MixedKeys struct {
 
 func (x *MixedKeys) Reset() {
 	*x = MixedKeys{}
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1234,7 @@ func (x *MixedKeys) String() string {
 func (*MixedKeys) ProtoMessage() {}
 
 func (x *MixedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1247,7 @@ func (x *MixedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MixedKeys.ProtoReflect.Descriptor instead.
 func (*MixedKeys) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{10}
+	return file_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MixedKeys) GetDevEui() uint64 {
@@ -1178,7 +1276,7 @@ type KeyConflict struct {
 
 func (x *KeyConflict) Reset() {
 	*x = KeyConflict{}
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1288,7 @@ func (x *KeyConflict) String() string {
 func (*KeyConflict) ProtoMessage() {}
 
 func (x *KeyConflict) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1301,7 @@ func (x *KeyConflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyConflict.ProtoReflect.Descriptor instead.
 func (*KeyConflict) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{11}
+	return file_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *KeyConflict) GetDevEui() uint64 {
@@ -1246,7 +1344,7 @@ type RemoveMetersRequest struct {
 
 func (x *RemoveMetersRequest) Reset() {
 	*x = RemoveMetersRequest{}
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1356,7 @@ func (x *RemoveMetersRequest) String() string {
 func (*RemoveMetersRequest) ProtoMessage() {}
 
 func (x *RemoveMetersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1369,7 @@ func (x *RemoveMetersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMetersRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMetersRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{12}
+	return file_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RemoveMetersRequest) GetDevEuis() []uint64 {
@@ -1323,7 +1421,7 @@ type RemoveMetersResponse struct {
 
 func (x *RemoveMetersResponse) Reset() {
 	*x = RemoveMetersResponse{}
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1433,7 @@ func (x *RemoveMetersResponse) String() string {
 func (*RemoveMetersResponse) ProtoMessage() {}
 
 func (x *RemoveMetersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1446,7 @@ func (x *RemoveMetersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMetersResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMetersResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{13}
+	return file_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RemoveMetersResponse) GetRemoved() uint32 {
@@ -1385,7 +1483,7 @@ type ListKeptRequest struct {
 
 func (x *ListKeptRequest) Reset() {
 	*x = ListKeptRequest{}
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1495,7 @@ func (x *ListKeptRequest) String() string {
 func (*ListKeptRequest) ProtoMessage() {}
 
 func (x *ListKeptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1508,7 @@ func (x *ListKeptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeptRequest.ProtoReflect.Descriptor instead.
 func (*ListKeptRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{14}
+	return file_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListKeptRequest) GetShard() uint32 {
@@ -1447,7 +1545,7 @@ type KeptPage struct {
 
 func (x *KeptPage) Reset() {
 	*x = KeptPage{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1557,7 @@ func (x *KeptPage) String() string {
 func (*KeptPage) ProtoMessage() {}
 
 func (x *KeptPage) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1570,7 @@ func (x *KeptPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptPage.ProtoReflect.Descriptor instead.
 func (*KeptPage) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *KeptPage) GetAddresses() []*KeptAddress {
@@ -1511,7 +1609,7 @@ type KeptAddress struct {
 
 func (x *KeptAddress) Reset() {
 	*x = KeptAddress{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1621,7 @@ func (x *KeptAddress) String() string {
 func (*KeptAddress) ProtoMessage() {}
 
 func (x *KeptAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1634,7 @@ func (x *KeptAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptAddress.ProtoReflect.Descriptor instead.
 func (*KeptAddress) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *KeptAddress) GetDevAddr() uint32 {
@@ -1583,7 +1681,7 @@ type GetMeterRequest struct {
 
 func (x *GetMeterRequest) Reset() {
 	*x = GetMeterRequest{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1693,7 @@ func (x *GetMeterRequest) String() string {
 func (*GetMeterRequest) ProtoMessage() {}
 
 func (x *GetMeterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1706,7 @@ func (x *GetMeterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMeterRequest.ProtoReflect.Descriptor instead.
 func (*GetMeterRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetMeterRequest) GetDevEui() uint64 {
@@ -1624,13 +1722,14 @@ type MeterInfo struct {
 	// Oldest first.
 	Sessions      []*SessionInfo `protobuf:"bytes,2,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	ExternalId    string         `protobuf:"bytes,3,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
+	Tags          []*Tag         `protobuf:"bytes,4,rep,name=tags,proto3" json:"tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MeterInfo) Reset() {
 	*x = MeterInfo{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1741,7 @@ func (x *MeterInfo) String() string {
 func (*MeterInfo) ProtoMessage() {}
 
 func (x *MeterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1754,7 @@ func (x *MeterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterInfo.ProtoReflect.Descriptor instead.
 func (*MeterInfo) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MeterInfo) GetDevEui() uint64 {
@@ -1677,6 +1776,13 @@ func (x *MeterInfo) GetExternalId() string {
 		return x.ExternalId
 	}
 	return ""
+}
+
+func (x *MeterInfo) GetTags() []*Tag {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
 }
 
 type SessionInfo struct {
@@ -1726,7 +1832,7 @@ type SessionInfo struct {
 
 func (x *SessionInfo) Reset() {
 	*x = SessionInfo{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1844,7 @@ func (x *SessionInfo) String() string {
 func (*SessionInfo) ProtoMessage() {}
 
 func (x *SessionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1857,7 @@ func (x *SessionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionInfo.ProtoReflect.Descriptor instead.
 func (*SessionInfo) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SessionInfo) GetSession() uint64 {
@@ -1947,7 +2053,7 @@ type Arrears struct {
 
 func (x *Arrears) Reset() {
 	*x = Arrears{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2065,7 @@ func (x *Arrears) String() string {
 func (*Arrears) ProtoMessage() {}
 
 func (x *Arrears) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2078,7 @@ func (x *Arrears) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrears.ProtoReflect.Descriptor instead.
 func (*Arrears) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Arrears) GetSinceUnixMs() int64 {
@@ -2034,7 +2140,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2152,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2165,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Silence) GetSinceUnixMs() int64 {
@@ -2102,7 +2208,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2220,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2233,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExplainRequest) GetDevEui() uint64 {
@@ -2174,7 +2280,7 @@ type Explanation struct {
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2292,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2305,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Explanation) GetMeter() *MeterInfo {
@@ -2263,7 +2369,7 @@ type MeterHistoryRequest struct {
 
 func (x *MeterHistoryRequest) Reset() {
 	*x = MeterHistoryRequest{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2381,7 @@ func (x *MeterHistoryRequest) String() string {
 func (*MeterHistoryRequest) ProtoMessage() {}
 
 func (x *MeterHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2394,7 @@ func (x *MeterHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterHistoryRequest.ProtoReflect.Descriptor instead.
 func (*MeterHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MeterHistoryRequest) GetDevEui() uint64 {
@@ -2338,7 +2444,7 @@ type MeterHistory struct {
 
 func (x *MeterHistory) Reset() {
 	*x = MeterHistory{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2456,7 @@ func (x *MeterHistory) String() string {
 func (*MeterHistory) ProtoMessage() {}
 
 func (x *MeterHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2469,7 @@ func (x *MeterHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterHistory.ProtoReflect.Descriptor instead.
 func (*MeterHistory) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MeterHistory) GetMeter() *MeterInfo {
@@ -2462,7 +2568,7 @@ type ListMetersRequest struct {
 
 func (x *ListMetersRequest) Reset() {
 	*x = ListMetersRequest{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2580,7 @@ func (x *ListMetersRequest) String() string {
 func (*ListMetersRequest) ProtoMessage() {}
 
 func (x *ListMetersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2593,7 @@ func (x *ListMetersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMetersRequest.ProtoReflect.Descriptor instead.
 func (*ListMetersRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListMetersRequest) GetShard() uint32 {
@@ -2569,7 +2675,7 @@ type MeterPage struct {
 
 func (x *MeterPage) Reset() {
 	*x = MeterPage{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +2687,7 @@ func (x *MeterPage) String() string {
 func (*MeterPage) ProtoMessage() {}
 
 func (x *MeterPage) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +2700,7 @@ func (x *MeterPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterPage.ProtoReflect.Descriptor instead.
 func (*MeterPage) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MeterPage) GetSessions() []*ListedSession {
@@ -2650,7 +2756,7 @@ type ListedSession struct {
 
 func (x *ListedSession) Reset() {
 	*x = ListedSession{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +2768,7 @@ func (x *ListedSession) String() string {
 func (*ListedSession) ProtoMessage() {}
 
 func (x *ListedSession) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2781,7 @@ func (x *ListedSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedSession.ProtoReflect.Descriptor instead.
 func (*ListedSession) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListedSession) GetInfo() *SessionInfo {
@@ -2735,7 +2841,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2747,7 +2853,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2760,7 +2866,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StatusRequest) GetDetail() bool {
@@ -2795,7 +2901,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2807,7 +2913,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2820,7 +2926,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{30}
+	return file_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ClusterStatus) GetTopology() *Topology {
@@ -2910,7 +3016,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +3028,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +3041,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{31}
+	return file_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -3230,7 +3336,7 @@ type Relief struct {
 
 func (x *Relief) Reset() {
 	*x = Relief{}
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3242,7 +3348,7 @@ func (x *Relief) String() string {
 func (*Relief) ProtoMessage() {}
 
 func (x *Relief) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3255,7 +3361,7 @@ func (x *Relief) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relief.ProtoReflect.Descriptor instead.
 func (*Relief) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{32}
+	return file_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Relief) GetSteps() uint32 {
@@ -3293,7 +3399,7 @@ type Pace struct {
 
 func (x *Pace) Reset() {
 	*x = Pace{}
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3305,7 +3411,7 @@ func (x *Pace) String() string {
 func (*Pace) ProtoMessage() {}
 
 func (x *Pace) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3318,7 +3424,7 @@ func (x *Pace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pace.ProtoReflect.Descriptor instead.
 func (*Pace) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{33}
+	return file_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Pace) GetCpuWaitS() float64 {
@@ -3383,7 +3489,7 @@ type SlowNode struct {
 
 func (x *SlowNode) Reset() {
 	*x = SlowNode{}
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3395,7 +3501,7 @@ func (x *SlowNode) String() string {
 func (*SlowNode) ProtoMessage() {}
 
 func (x *SlowNode) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3408,7 +3514,7 @@ func (x *SlowNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowNode.ProtoReflect.Descriptor instead.
 func (*SlowNode) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{34}
+	return file_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SlowNode) GetLeads() []uint32 {
@@ -3447,7 +3553,7 @@ type SecondPassStatus struct {
 
 func (x *SecondPassStatus) Reset() {
 	*x = SecondPassStatus{}
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3459,7 +3565,7 @@ func (x *SecondPassStatus) String() string {
 func (*SecondPassStatus) ProtoMessage() {}
 
 func (x *SecondPassStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3472,7 +3578,7 @@ func (x *SecondPassStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecondPassStatus.ProtoReflect.Descriptor instead.
 func (*SecondPassStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{35}
+	return file_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SecondPassStatus) GetReachS() float64 {
@@ -3513,7 +3619,7 @@ type TroubledMeter struct {
 
 func (x *TroubledMeter) Reset() {
 	*x = TroubledMeter{}
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3525,7 +3631,7 @@ func (x *TroubledMeter) String() string {
 func (*TroubledMeter) ProtoMessage() {}
 
 func (x *TroubledMeter) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3538,7 +3644,7 @@ func (x *TroubledMeter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TroubledMeter.ProtoReflect.Descriptor instead.
 func (*TroubledMeter) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{36}
+	return file_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *TroubledMeter) GetDevEui() uint64 {
@@ -3580,7 +3686,7 @@ type ReportsSince struct {
 
 func (x *ReportsSince) Reset() {
 	*x = ReportsSince{}
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3592,7 +3698,7 @@ func (x *ReportsSince) String() string {
 func (*ReportsSince) ProtoMessage() {}
 
 func (x *ReportsSince) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3605,7 +3711,7 @@ func (x *ReportsSince) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportsSince.ProtoReflect.Descriptor instead.
 func (*ReportsSince) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{37}
+	return file_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReportsSince) GetReports() uint64 {
@@ -3641,7 +3747,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3653,7 +3759,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3666,7 +3772,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{38}
+	return file_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Credentials) GetOwnStep() uint32 {
@@ -3717,7 +3823,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3729,7 +3835,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3742,7 +3848,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{39}
+	return file_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Holder) GetIdentity() string {
@@ -3834,7 +3940,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3846,7 +3952,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3859,7 +3965,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{40}
+	return file_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -4022,7 +4128,7 @@ type Trend struct {
 
 func (x *Trend) Reset() {
 	*x = Trend{}
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4034,7 +4140,7 @@ func (x *Trend) String() string {
 func (*Trend) ProtoMessage() {}
 
 func (x *Trend) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4047,7 +4153,7 @@ func (x *Trend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trend.ProtoReflect.Descriptor instead.
 func (*Trend) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{41}
+	return file_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Trend) GetUsualVerdictsPerS() float64 {
@@ -4167,7 +4273,7 @@ type ShardTotals struct {
 
 func (x *ShardTotals) Reset() {
 	*x = ShardTotals{}
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4179,7 +4285,7 @@ func (x *ShardTotals) String() string {
 func (*ShardTotals) ProtoMessage() {}
 
 func (x *ShardTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4192,7 +4298,7 @@ func (x *ShardTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTotals.ProtoReflect.Descriptor instead.
 func (*ShardTotals) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{42}
+	return file_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ShardTotals) GetSessions() uint64 {
@@ -4456,7 +4562,7 @@ type ConsumerLag struct {
 
 func (x *ConsumerLag) Reset() {
 	*x = ConsumerLag{}
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4468,7 +4574,7 @@ func (x *ConsumerLag) String() string {
 func (*ConsumerLag) ProtoMessage() {}
 
 func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4481,7 +4587,7 @@ func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerLag.ProtoReflect.Descriptor instead.
 func (*ConsumerLag) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{43}
+	return file_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ConsumerLag) GetName() string {
@@ -4547,7 +4653,7 @@ type StationStatus struct {
 
 func (x *StationStatus) Reset() {
 	*x = StationStatus{}
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4559,7 +4665,7 @@ func (x *StationStatus) String() string {
 func (*StationStatus) ProtoMessage() {}
 
 func (x *StationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4572,7 +4678,7 @@ func (x *StationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StationStatus.ProtoReflect.Descriptor instead.
 func (*StationStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{44}
+	return file_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StationStatus) GetStation() uint64 {
@@ -4676,7 +4782,7 @@ type MeterTrouble struct {
 
 func (x *MeterTrouble) Reset() {
 	*x = MeterTrouble{}
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4688,7 +4794,7 @@ func (x *MeterTrouble) String() string {
 func (*MeterTrouble) ProtoMessage() {}
 
 func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4701,7 +4807,7 @@ func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterTrouble.ProtoReflect.Descriptor instead.
 func (*MeterTrouble) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{45}
+	return file_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *MeterTrouble) GetDevEui() uint64 {
@@ -4768,7 +4874,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_admin_proto_msgTypes[46]
+	mi := &file_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4780,7 +4886,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[46]
+	mi := &file_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4793,7 +4899,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{46}
+	return file_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *TopologyChange) GetChange() isTopologyChange_Change {
@@ -4998,7 +5104,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5010,7 +5116,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5023,7 +5129,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{47}
+	return file_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RecoveryStep) GetName() uint64 {
@@ -5074,7 +5180,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_admin_proto_msgTypes[48]
+	mi := &file_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5086,7 +5192,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[48]
+	mi := &file_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5099,7 +5205,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{48}
+	return file_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Split) GetShards() []uint32 {
@@ -5120,7 +5226,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_admin_proto_msgTypes[49]
+	mi := &file_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5132,7 +5238,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[49]
+	mi := &file_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5145,7 +5251,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{49}
+	return file_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Replacement) GetOld() uint32 {
@@ -5171,7 +5277,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_admin_proto_msgTypes[50]
+	mi := &file_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5183,7 +5289,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[50]
+	mi := &file_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5196,7 +5302,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{50}
+	return file_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *VouchRequest) GetNodes() []uint32 {
@@ -5214,7 +5320,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_admin_proto_msgTypes[51]
+	mi := &file_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5226,7 +5332,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[51]
+	mi := &file_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5239,7 +5345,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{51}
+	return file_admin_proto_rawDescGZIP(), []int{53}
 }
 
 type DiscardSetAsideRequest struct {
@@ -5251,7 +5357,7 @@ type DiscardSetAsideRequest struct {
 
 func (x *DiscardSetAsideRequest) Reset() {
 	*x = DiscardSetAsideRequest{}
-	mi := &file_admin_proto_msgTypes[52]
+	mi := &file_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5263,7 +5369,7 @@ func (x *DiscardSetAsideRequest) String() string {
 func (*DiscardSetAsideRequest) ProtoMessage() {}
 
 func (x *DiscardSetAsideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[52]
+	mi := &file_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5276,7 +5382,7 @@ func (x *DiscardSetAsideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardSetAsideRequest.ProtoReflect.Descriptor instead.
 func (*DiscardSetAsideRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{52}
+	return file_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *DiscardSetAsideRequest) GetNode() uint32 {
@@ -5294,7 +5400,7 @@ type DiscardSetAsideResponse struct {
 
 func (x *DiscardSetAsideResponse) Reset() {
 	*x = DiscardSetAsideResponse{}
-	mi := &file_admin_proto_msgTypes[53]
+	mi := &file_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5306,7 +5412,7 @@ func (x *DiscardSetAsideResponse) String() string {
 func (*DiscardSetAsideResponse) ProtoMessage() {}
 
 func (x *DiscardSetAsideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[53]
+	mi := &file_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5319,7 +5425,7 @@ func (x *DiscardSetAsideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardSetAsideResponse.ProtoReflect.Descriptor instead.
 func (*DiscardSetAsideResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{53}
+	return file_admin_proto_rawDescGZIP(), []int{55}
 }
 
 type AcceptLossRequest struct {
@@ -5334,7 +5440,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_admin_proto_msgTypes[54]
+	mi := &file_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5346,7 +5452,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[54]
+	mi := &file_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5359,7 +5465,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{54}
+	return file_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *AcceptLossRequest) GetGroups() []uint32 {
@@ -5386,7 +5492,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_admin_proto_msgTypes[55]
+	mi := &file_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5398,7 +5504,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[55]
+	mi := &file_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5411,7 +5517,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{55}
+	return file_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *AcceptLossResponse) GetForced() []uint32 {
@@ -5428,7 +5534,7 @@ const file_admin_proto_rawDesc = "" +
 	"\vadmin.proto\x12\n" +
 	"reweave.v1\x1a\n" +
 	"feed.proto\x1a\n" +
-	"keys.proto\x1a\freport.proto\x1a\fresend.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\xc1\n" +
+	"keys.proto\x1a\freport.proto\x1a\fresend.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\xe7\n" +
 	"\n" +
 	"\x05Meter\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
@@ -5463,7 +5569,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x06reopen\x18\xd5\x01 \x01(\bR\x06reopen\x12#\n" +
 	"\rframe_version\x18G \x01(\rR\fframeVersion\x12%\n" +
 	"\vexternal_id\x18\xc8\x01 \x01(\tH\x03R\n" +
-	"externalId\x88\x01\x01\x12\"\n" +
+	"externalId\x88\x01\x01\x12$\n" +
+	"\x04tags\x18\xfa\x01 \x03(\v2\x0f.reweave.v1.TagR\x04tags\x12\"\n" +
 	"\fkeep_profile\x18\xc9\x01 \x01(\bR\vkeepProfile\x12 \n" +
 	"\fno_app_s_key\x18\xca\x01 \x01(\bR\tnoAppSKey\x122\n" +
 	"\x15app_s_key_fingerprint\x18\xcb\x01 \x01(\fR\x12appSKeyFingerprint\x12$\n" +
@@ -5485,7 +5592,11 @@ const file_admin_proto_rawDesc = "" +
 	"configured\x12(\n" +
 	"\x10unknown_dev_euis\x18\x02 \x03(\x06R\x0eunknownDevEuis\"6\n" +
 	"\x11FindMetersRequest\x12!\n" +
-	"\fexternal_ids\x18\x01 \x03(\tR\vexternalIds\"<\n" +
+	"\fexternal_ids\x18\x01 \x03(\tR\vexternalIds\"-\n" +
+	"\x10GetLabelsRequest\x12\x19\n" +
+	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\"9\n" +
+	"\vMeterLabels\x12*\n" +
+	"\x06labels\x18\x01 \x03(\v2\x12.reweave.v1.LabelsR\x06labels\"<\n" +
 	"\vFoundMeters\x12-\n" +
 	"\x06meters\x18\x01 \x03(\v2\x15.reweave.v1.MeterInfoR\x06meters\"\xbf\x01\n" +
 	"\fUplinkFormat\x12#\n" +
@@ -5559,12 +5670,13 @@ const file_admin_proto_rawDesc = "" +
 	"\x12last_heard_unix_ms\x18\x04 \x01(\x03R\x0flastHeardUnixMs\x12\x18\n" +
 	"\astation\x18\x05 \x01(\x06R\astation\"*\n" +
 	"\x0fGetMeterRequest\x12\x17\n" +
-	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\"z\n" +
+	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\"\x9f\x01\n" +
 	"\tMeterInfo\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x123\n" +
 	"\bsessions\x18\x02 \x03(\v2\x17.reweave.v1.SessionInfoR\bsessions\x12\x1f\n" +
 	"\vexternal_id\x18\x03 \x01(\tR\n" +
-	"externalId\"\x97\a\n" +
+	"externalId\x12#\n" +
+	"\x04tags\x18\x04 \x03(\v2\x0f.reweave.v1.TagR\x04tags\"\x97\a\n" +
 	"\vSessionInfo\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x14\n" +
@@ -5909,7 +6021,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x14RESOURCE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fRESOURCE_CPU\x10\x01\x12\x11\n" +
 	"\rRESOURCE_DISK\x10\x02\x12\x11\n" +
-	"\rRESOURCE_LINK\x10\x032\xa2\n" +
+	"\rRESOURCE_LINK\x10\x032\xe6\n" +
 	"\n" +
 	"\x05Admin\x12=\n" +
 	"\tGetTicket\x12\x1c.reweave.v1.GetTicketRequest\x1a\x12.reweave.v1.Ticket\x12H\n" +
@@ -5919,7 +6031,8 @@ const file_admin_proto_rawDesc = "" +
 	"\vEraseMeters\x12\x1f.reweave.v1.RemoveMetersRequest\x1a .reweave.v1.RemoveMetersResponse\x12>\n" +
 	"\bGetMeter\x12\x1b.reweave.v1.GetMeterRequest\x1a\x15.reweave.v1.MeterInfo\x12D\n" +
 	"\n" +
-	"FindMeters\x12\x1d.reweave.v1.FindMetersRequest\x1a\x17.reweave.v1.FoundMeters\x12>\n" +
+	"FindMeters\x12\x1d.reweave.v1.FindMetersRequest\x1a\x17.reweave.v1.FoundMeters\x12B\n" +
+	"\tGetLabels\x12\x1c.reweave.v1.GetLabelsRequest\x1a\x17.reweave.v1.MeterLabels\x12>\n" +
 	"\aExplain\x12\x1a.reweave.v1.ExplainRequest\x1a\x17.reweave.v1.Explanation\x12L\n" +
 	"\x0fGetMeterHistory\x12\x1f.reweave.v1.MeterHistoryRequest\x1a\x18.reweave.v1.MeterHistory\x12N\n" +
 	"\x0fCorrectReadings\x12\".reweave.v1.CorrectReadingsRequest\x1a\x17.reweave.v1.Corrections\x12B\n" +
@@ -5947,7 +6060,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_admin_proto_goTypes = []any{
 	(SessionState)(0),               // 0: reweave.v1.SessionState
 	(Resource)(0),                   // 1: reweave.v1.Resource
@@ -5955,190 +6068,199 @@ var file_admin_proto_goTypes = []any{
 	(*KeyChange)(nil),               // 3: reweave.v1.KeyChange
 	(*ConfigureMetersResponse)(nil), // 4: reweave.v1.ConfigureMetersResponse
 	(*FindMetersRequest)(nil),       // 5: reweave.v1.FindMetersRequest
-	(*FoundMeters)(nil),             // 6: reweave.v1.FoundMeters
-	(*UplinkFormat)(nil),            // 7: reweave.v1.UplinkFormat
-	(*GetTicketRequest)(nil),        // 8: reweave.v1.GetTicketRequest
-	(*Ticket)(nil),                  // 9: reweave.v1.Ticket
-	(*PutMetersRequest)(nil),        // 10: reweave.v1.PutMetersRequest
-	(*PutMetersResponse)(nil),       // 11: reweave.v1.PutMetersResponse
-	(*MixedKeys)(nil),               // 12: reweave.v1.MixedKeys
-	(*KeyConflict)(nil),             // 13: reweave.v1.KeyConflict
-	(*RemoveMetersRequest)(nil),     // 14: reweave.v1.RemoveMetersRequest
-	(*RemoveMetersResponse)(nil),    // 15: reweave.v1.RemoveMetersResponse
-	(*ListKeptRequest)(nil),         // 16: reweave.v1.ListKeptRequest
-	(*KeptPage)(nil),                // 17: reweave.v1.KeptPage
-	(*KeptAddress)(nil),             // 18: reweave.v1.KeptAddress
-	(*GetMeterRequest)(nil),         // 19: reweave.v1.GetMeterRequest
-	(*MeterInfo)(nil),               // 20: reweave.v1.MeterInfo
-	(*SessionInfo)(nil),             // 21: reweave.v1.SessionInfo
-	(*Arrears)(nil),                 // 22: reweave.v1.Arrears
-	(*Silence)(nil),                 // 23: reweave.v1.Silence
-	(*ExplainRequest)(nil),          // 24: reweave.v1.ExplainRequest
-	(*Explanation)(nil),             // 25: reweave.v1.Explanation
-	(*MeterHistoryRequest)(nil),     // 26: reweave.v1.MeterHistoryRequest
-	(*MeterHistory)(nil),            // 27: reweave.v1.MeterHistory
-	(*ListMetersRequest)(nil),       // 28: reweave.v1.ListMetersRequest
-	(*MeterPage)(nil),               // 29: reweave.v1.MeterPage
-	(*ListedSession)(nil),           // 30: reweave.v1.ListedSession
-	(*StatusRequest)(nil),           // 31: reweave.v1.StatusRequest
-	(*ClusterStatus)(nil),           // 32: reweave.v1.ClusterStatus
-	(*NodeStatus)(nil),              // 33: reweave.v1.NodeStatus
-	(*Relief)(nil),                  // 34: reweave.v1.Relief
-	(*Pace)(nil),                    // 35: reweave.v1.Pace
-	(*SlowNode)(nil),                // 36: reweave.v1.SlowNode
-	(*SecondPassStatus)(nil),        // 37: reweave.v1.SecondPassStatus
-	(*TroubledMeter)(nil),           // 38: reweave.v1.TroubledMeter
-	(*ReportsSince)(nil),            // 39: reweave.v1.ReportsSince
-	(*Credentials)(nil),             // 40: reweave.v1.Credentials
-	(*Holder)(nil),                  // 41: reweave.v1.Holder
-	(*ReplicaStatus)(nil),           // 42: reweave.v1.ReplicaStatus
-	(*Trend)(nil),                   // 43: reweave.v1.Trend
-	(*ShardTotals)(nil),             // 44: reweave.v1.ShardTotals
-	(*ConsumerLag)(nil),             // 45: reweave.v1.ConsumerLag
-	(*StationStatus)(nil),           // 46: reweave.v1.StationStatus
-	(*MeterTrouble)(nil),            // 47: reweave.v1.MeterTrouble
-	(*TopologyChange)(nil),          // 48: reweave.v1.TopologyChange
-	(*RecoveryStep)(nil),            // 49: reweave.v1.RecoveryStep
-	(*Split)(nil),                   // 50: reweave.v1.Split
-	(*Replacement)(nil),             // 51: reweave.v1.Replacement
-	(*VouchRequest)(nil),            // 52: reweave.v1.VouchRequest
-	(*VouchResponse)(nil),           // 53: reweave.v1.VouchResponse
-	(*DiscardSetAsideRequest)(nil),  // 54: reweave.v1.DiscardSetAsideRequest
-	(*DiscardSetAsideResponse)(nil), // 55: reweave.v1.DiscardSetAsideResponse
-	(*AcceptLossRequest)(nil),       // 56: reweave.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),      // 57: reweave.v1.AcceptLossResponse
-	nil,                             // 58: reweave.v1.PutMetersResponse.LastErasuresEntry
-	nil,                             // 59: reweave.v1.Trend.StalledSEntry
-	(Profile)(0),                    // 60: reweave.v1.Profile
-	(*Reading)(nil),                 // 61: reweave.v1.Reading
-	(*Verdict)(nil),                 // 62: reweave.v1.Verdict
-	(*Forgotten)(nil),               // 63: reweave.v1.Forgotten
-	(*Topology)(nil),                // 64: reweave.v1.Topology
-	(*Forwarder)(nil),               // 65: reweave.v1.Forwarder
-	(Reason)(0),                     // 66: reweave.v1.Reason
-	(*PayloadLooks)(nil),            // 67: reweave.v1.PayloadLooks
-	(*Position)(nil),                // 68: reweave.v1.Position
-	(*Spool)(nil),                   // 69: reweave.v1.Spool
-	(*Resending)(nil),               // 70: reweave.v1.Resending
-	(*Node)(nil),                    // 71: reweave.v1.Node
-	(*Revocation)(nil),              // 72: reweave.v1.Revocation
-	(*Backups)(nil),                 // 73: reweave.v1.Backups
-	(*NamedCount)(nil),              // 74: reweave.v1.NamedCount
-	(*CorrectReadingsRequest)(nil),  // 75: reweave.v1.CorrectReadingsRequest
-	(*AccountsRequest)(nil),         // 76: reweave.v1.AccountsRequest
-	(*Corrections)(nil),             // 77: reweave.v1.Corrections
-	(*Accounts)(nil),                // 78: reweave.v1.Accounts
+	(*GetLabelsRequest)(nil),        // 6: reweave.v1.GetLabelsRequest
+	(*MeterLabels)(nil),             // 7: reweave.v1.MeterLabels
+	(*FoundMeters)(nil),             // 8: reweave.v1.FoundMeters
+	(*UplinkFormat)(nil),            // 9: reweave.v1.UplinkFormat
+	(*GetTicketRequest)(nil),        // 10: reweave.v1.GetTicketRequest
+	(*Ticket)(nil),                  // 11: reweave.v1.Ticket
+	(*PutMetersRequest)(nil),        // 12: reweave.v1.PutMetersRequest
+	(*PutMetersResponse)(nil),       // 13: reweave.v1.PutMetersResponse
+	(*MixedKeys)(nil),               // 14: reweave.v1.MixedKeys
+	(*KeyConflict)(nil),             // 15: reweave.v1.KeyConflict
+	(*RemoveMetersRequest)(nil),     // 16: reweave.v1.RemoveMetersRequest
+	(*RemoveMetersResponse)(nil),    // 17: reweave.v1.RemoveMetersResponse
+	(*ListKeptRequest)(nil),         // 18: reweave.v1.ListKeptRequest
+	(*KeptPage)(nil),                // 19: reweave.v1.KeptPage
+	(*KeptAddress)(nil),             // 20: reweave.v1.KeptAddress
+	(*GetMeterRequest)(nil),         // 21: reweave.v1.GetMeterRequest
+	(*MeterInfo)(nil),               // 22: reweave.v1.MeterInfo
+	(*SessionInfo)(nil),             // 23: reweave.v1.SessionInfo
+	(*Arrears)(nil),                 // 24: reweave.v1.Arrears
+	(*Silence)(nil),                 // 25: reweave.v1.Silence
+	(*ExplainRequest)(nil),          // 26: reweave.v1.ExplainRequest
+	(*Explanation)(nil),             // 27: reweave.v1.Explanation
+	(*MeterHistoryRequest)(nil),     // 28: reweave.v1.MeterHistoryRequest
+	(*MeterHistory)(nil),            // 29: reweave.v1.MeterHistory
+	(*ListMetersRequest)(nil),       // 30: reweave.v1.ListMetersRequest
+	(*MeterPage)(nil),               // 31: reweave.v1.MeterPage
+	(*ListedSession)(nil),           // 32: reweave.v1.ListedSession
+	(*StatusRequest)(nil),           // 33: reweave.v1.StatusRequest
+	(*ClusterStatus)(nil),           // 34: reweave.v1.ClusterStatus
+	(*NodeStatus)(nil),              // 35: reweave.v1.NodeStatus
+	(*Relief)(nil),                  // 36: reweave.v1.Relief
+	(*Pace)(nil),                    // 37: reweave.v1.Pace
+	(*SlowNode)(nil),                // 38: reweave.v1.SlowNode
+	(*SecondPassStatus)(nil),        // 39: reweave.v1.SecondPassStatus
+	(*TroubledMeter)(nil),           // 40: reweave.v1.TroubledMeter
+	(*ReportsSince)(nil),            // 41: reweave.v1.ReportsSince
+	(*Credentials)(nil),             // 42: reweave.v1.Credentials
+	(*Holder)(nil),                  // 43: reweave.v1.Holder
+	(*ReplicaStatus)(nil),           // 44: reweave.v1.ReplicaStatus
+	(*Trend)(nil),                   // 45: reweave.v1.Trend
+	(*ShardTotals)(nil),             // 46: reweave.v1.ShardTotals
+	(*ConsumerLag)(nil),             // 47: reweave.v1.ConsumerLag
+	(*StationStatus)(nil),           // 48: reweave.v1.StationStatus
+	(*MeterTrouble)(nil),            // 49: reweave.v1.MeterTrouble
+	(*TopologyChange)(nil),          // 50: reweave.v1.TopologyChange
+	(*RecoveryStep)(nil),            // 51: reweave.v1.RecoveryStep
+	(*Split)(nil),                   // 52: reweave.v1.Split
+	(*Replacement)(nil),             // 53: reweave.v1.Replacement
+	(*VouchRequest)(nil),            // 54: reweave.v1.VouchRequest
+	(*VouchResponse)(nil),           // 55: reweave.v1.VouchResponse
+	(*DiscardSetAsideRequest)(nil),  // 56: reweave.v1.DiscardSetAsideRequest
+	(*DiscardSetAsideResponse)(nil), // 57: reweave.v1.DiscardSetAsideResponse
+	(*AcceptLossRequest)(nil),       // 58: reweave.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),      // 59: reweave.v1.AcceptLossResponse
+	nil,                             // 60: reweave.v1.PutMetersResponse.LastErasuresEntry
+	nil,                             // 61: reweave.v1.Trend.StalledSEntry
+	(Profile)(0),                    // 62: reweave.v1.Profile
+	(*Tag)(nil),                     // 63: reweave.v1.Tag
+	(*Labels)(nil),                  // 64: reweave.v1.Labels
+	(*Reading)(nil),                 // 65: reweave.v1.Reading
+	(*Verdict)(nil),                 // 66: reweave.v1.Verdict
+	(*Forgotten)(nil),               // 67: reweave.v1.Forgotten
+	(*Topology)(nil),                // 68: reweave.v1.Topology
+	(*Forwarder)(nil),               // 69: reweave.v1.Forwarder
+	(Reason)(0),                     // 70: reweave.v1.Reason
+	(*PayloadLooks)(nil),            // 71: reweave.v1.PayloadLooks
+	(*Position)(nil),                // 72: reweave.v1.Position
+	(*Spool)(nil),                   // 73: reweave.v1.Spool
+	(*Resending)(nil),               // 74: reweave.v1.Resending
+	(*Node)(nil),                    // 75: reweave.v1.Node
+	(*Revocation)(nil),              // 76: reweave.v1.Revocation
+	(*Backups)(nil),                 // 77: reweave.v1.Backups
+	(*NamedCount)(nil),              // 78: reweave.v1.NamedCount
+	(*CorrectReadingsRequest)(nil),  // 79: reweave.v1.CorrectReadingsRequest
+	(*AccountsRequest)(nil),         // 80: reweave.v1.AccountsRequest
+	(*Corrections)(nil),             // 81: reweave.v1.Corrections
+	(*Accounts)(nil),                // 82: reweave.v1.Accounts
 }
 var file_admin_proto_depIdxs = []int32{
-	60, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
-	7,  // 1: reweave.v1.Meter.other_formats:type_name -> reweave.v1.UplinkFormat
-	3,  // 2: reweave.v1.Meter.app_s_key_since:type_name -> reweave.v1.KeyChange
-	20, // 3: reweave.v1.FoundMeters.meters:type_name -> reweave.v1.MeterInfo
-	2,  // 4: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
-	13, // 5: reweave.v1.PutMetersResponse.conflicts:type_name -> reweave.v1.KeyConflict
-	12, // 6: reweave.v1.PutMetersResponse.mixed_keys:type_name -> reweave.v1.MixedKeys
-	58, // 7: reweave.v1.PutMetersResponse.last_erasures:type_name -> reweave.v1.PutMetersResponse.LastErasuresEntry
-	2,  // 8: reweave.v1.RemoveMetersRequest.sessions:type_name -> reweave.v1.Meter
-	18, // 9: reweave.v1.KeptPage.addresses:type_name -> reweave.v1.KeptAddress
-	21, // 10: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
-	60, // 11: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
-	0,  // 12: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
-	7,  // 13: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
-	60, // 14: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
-	23, // 15: reweave.v1.SessionInfo.silence:type_name -> reweave.v1.Silence
-	47, // 16: reweave.v1.SessionInfo.trouble:type_name -> reweave.v1.MeterTrouble
-	22, // 17: reweave.v1.SessionInfo.arrears:type_name -> reweave.v1.Arrears
-	20, // 18: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
-	61, // 19: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
-	62, // 20: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
-	61, // 21: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
-	20, // 22: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
-	61, // 23: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
-	62, // 24: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
-	61, // 25: reweave.v1.MeterHistory.later:type_name -> reweave.v1.Reading
-	63, // 26: reweave.v1.MeterHistory.forgotten:type_name -> reweave.v1.Forgotten
-	47, // 27: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
-	30, // 28: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
-	21, // 29: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
-	47, // 30: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
-	64, // 31: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
-	33, // 32: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
-	36, // 33: reweave.v1.NodeStatus.slow:type_name -> reweave.v1.SlowNode
-	35, // 34: reweave.v1.NodeStatus.pace:type_name -> reweave.v1.Pace
-	42, // 35: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
-	46, // 36: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
-	47, // 37: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
-	61, // 38: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
-	40, // 39: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
-	39, // 40: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
-	38, // 41: reweave.v1.NodeStatus.troubled_meters:type_name -> reweave.v1.TroubledMeter
-	37, // 42: reweave.v1.NodeStatus.second_pass:type_name -> reweave.v1.SecondPassStatus
-	65, // 43: reweave.v1.NodeStatus.forwarders:type_name -> reweave.v1.Forwarder
-	1,  // 44: reweave.v1.Relief.cause:type_name -> reweave.v1.Resource
-	34, // 45: reweave.v1.Pace.relief:type_name -> reweave.v1.Relief
-	34, // 46: reweave.v1.SlowNode.relief:type_name -> reweave.v1.Relief
-	66, // 47: reweave.v1.TroubledMeter.reason:type_name -> reweave.v1.Reason
-	41, // 48: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
-	44, // 49: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
-	45, // 50: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
-	43, // 51: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
-	67, // 52: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
-	59, // 53: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
-	13, // 54: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
-	68, // 55: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
-	69, // 56: reweave.v1.StationStatus.spool:type_name -> reweave.v1.Spool
-	70, // 57: reweave.v1.StationStatus.resending:type_name -> reweave.v1.Resending
-	60, // 58: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
-	71, // 59: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
-	51, // 60: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
-	72, // 61: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
-	50, // 62: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
-	49, // 63: reweave.v1.TopologyChange.recover:type_name -> reweave.v1.RecoveryStep
-	73, // 64: reweave.v1.TopologyChange.set_backups:type_name -> reweave.v1.Backups
-	73, // 65: reweave.v1.TopologyChange.backed_up:type_name -> reweave.v1.Backups
-	74, // 66: reweave.v1.RecoveryStep.imported:type_name -> reweave.v1.NamedCount
-	71, // 67: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
-	8,  // 68: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
-	10, // 69: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
-	10, // 70: reweave.v1.Admin.ConfigureMeters:input_type -> reweave.v1.PutMetersRequest
-	14, // 71: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
-	14, // 72: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
-	19, // 73: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
-	5,  // 74: reweave.v1.Admin.FindMeters:input_type -> reweave.v1.FindMetersRequest
-	24, // 75: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
-	26, // 76: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
-	75, // 77: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
-	28, // 78: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
-	16, // 79: reweave.v1.Admin.ListKept:input_type -> reweave.v1.ListKeptRequest
-	76, // 80: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
-	31, // 81: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
-	48, // 82: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
-	56, // 83: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
-	52, // 84: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
-	54, // 85: reweave.v1.Admin.DiscardSetAside:input_type -> reweave.v1.DiscardSetAsideRequest
-	9,  // 86: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
-	11, // 87: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
-	4,  // 88: reweave.v1.Admin.ConfigureMeters:output_type -> reweave.v1.ConfigureMetersResponse
-	15, // 89: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
-	15, // 90: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
-	20, // 91: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
-	6,  // 92: reweave.v1.Admin.FindMeters:output_type -> reweave.v1.FoundMeters
-	25, // 93: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
-	27, // 94: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
-	77, // 95: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
-	29, // 96: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
-	17, // 97: reweave.v1.Admin.ListKept:output_type -> reweave.v1.KeptPage
-	78, // 98: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
-	32, // 99: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
-	64, // 100: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
-	57, // 101: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
-	53, // 102: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
-	55, // 103: reweave.v1.Admin.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
-	86, // [86:104] is the sub-list for method output_type
-	68, // [68:86] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	62, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
+	9,  // 1: reweave.v1.Meter.other_formats:type_name -> reweave.v1.UplinkFormat
+	63, // 2: reweave.v1.Meter.tags:type_name -> reweave.v1.Tag
+	3,  // 3: reweave.v1.Meter.app_s_key_since:type_name -> reweave.v1.KeyChange
+	64, // 4: reweave.v1.MeterLabels.labels:type_name -> reweave.v1.Labels
+	22, // 5: reweave.v1.FoundMeters.meters:type_name -> reweave.v1.MeterInfo
+	2,  // 6: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
+	15, // 7: reweave.v1.PutMetersResponse.conflicts:type_name -> reweave.v1.KeyConflict
+	14, // 8: reweave.v1.PutMetersResponse.mixed_keys:type_name -> reweave.v1.MixedKeys
+	60, // 9: reweave.v1.PutMetersResponse.last_erasures:type_name -> reweave.v1.PutMetersResponse.LastErasuresEntry
+	2,  // 10: reweave.v1.RemoveMetersRequest.sessions:type_name -> reweave.v1.Meter
+	20, // 11: reweave.v1.KeptPage.addresses:type_name -> reweave.v1.KeptAddress
+	23, // 12: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
+	63, // 13: reweave.v1.MeterInfo.tags:type_name -> reweave.v1.Tag
+	62, // 14: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
+	0,  // 15: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
+	9,  // 16: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
+	62, // 17: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
+	25, // 18: reweave.v1.SessionInfo.silence:type_name -> reweave.v1.Silence
+	49, // 19: reweave.v1.SessionInfo.trouble:type_name -> reweave.v1.MeterTrouble
+	24, // 20: reweave.v1.SessionInfo.arrears:type_name -> reweave.v1.Arrears
+	22, // 21: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
+	65, // 22: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
+	66, // 23: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
+	65, // 24: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
+	22, // 25: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
+	65, // 26: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
+	66, // 27: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
+	65, // 28: reweave.v1.MeterHistory.later:type_name -> reweave.v1.Reading
+	67, // 29: reweave.v1.MeterHistory.forgotten:type_name -> reweave.v1.Forgotten
+	49, // 30: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
+	32, // 31: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
+	23, // 32: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
+	49, // 33: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
+	68, // 34: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
+	35, // 35: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
+	38, // 36: reweave.v1.NodeStatus.slow:type_name -> reweave.v1.SlowNode
+	37, // 37: reweave.v1.NodeStatus.pace:type_name -> reweave.v1.Pace
+	44, // 38: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
+	48, // 39: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
+	49, // 40: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
+	65, // 41: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
+	42, // 42: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
+	41, // 43: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
+	40, // 44: reweave.v1.NodeStatus.troubled_meters:type_name -> reweave.v1.TroubledMeter
+	39, // 45: reweave.v1.NodeStatus.second_pass:type_name -> reweave.v1.SecondPassStatus
+	69, // 46: reweave.v1.NodeStatus.forwarders:type_name -> reweave.v1.Forwarder
+	1,  // 47: reweave.v1.Relief.cause:type_name -> reweave.v1.Resource
+	36, // 48: reweave.v1.Pace.relief:type_name -> reweave.v1.Relief
+	36, // 49: reweave.v1.SlowNode.relief:type_name -> reweave.v1.Relief
+	70, // 50: reweave.v1.TroubledMeter.reason:type_name -> reweave.v1.Reason
+	43, // 51: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
+	46, // 52: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
+	47, // 53: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
+	45, // 54: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
+	71, // 55: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
+	61, // 56: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
+	15, // 57: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
+	72, // 58: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
+	73, // 59: reweave.v1.StationStatus.spool:type_name -> reweave.v1.Spool
+	74, // 60: reweave.v1.StationStatus.resending:type_name -> reweave.v1.Resending
+	62, // 61: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
+	75, // 62: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
+	53, // 63: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
+	76, // 64: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
+	52, // 65: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
+	51, // 66: reweave.v1.TopologyChange.recover:type_name -> reweave.v1.RecoveryStep
+	77, // 67: reweave.v1.TopologyChange.set_backups:type_name -> reweave.v1.Backups
+	77, // 68: reweave.v1.TopologyChange.backed_up:type_name -> reweave.v1.Backups
+	78, // 69: reweave.v1.RecoveryStep.imported:type_name -> reweave.v1.NamedCount
+	75, // 70: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
+	10, // 71: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
+	12, // 72: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
+	12, // 73: reweave.v1.Admin.ConfigureMeters:input_type -> reweave.v1.PutMetersRequest
+	16, // 74: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
+	16, // 75: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
+	21, // 76: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
+	5,  // 77: reweave.v1.Admin.FindMeters:input_type -> reweave.v1.FindMetersRequest
+	6,  // 78: reweave.v1.Admin.GetLabels:input_type -> reweave.v1.GetLabelsRequest
+	26, // 79: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
+	28, // 80: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
+	79, // 81: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
+	30, // 82: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
+	18, // 83: reweave.v1.Admin.ListKept:input_type -> reweave.v1.ListKeptRequest
+	80, // 84: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
+	33, // 85: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
+	50, // 86: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
+	58, // 87: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
+	54, // 88: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
+	56, // 89: reweave.v1.Admin.DiscardSetAside:input_type -> reweave.v1.DiscardSetAsideRequest
+	11, // 90: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
+	13, // 91: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
+	4,  // 92: reweave.v1.Admin.ConfigureMeters:output_type -> reweave.v1.ConfigureMetersResponse
+	17, // 93: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
+	17, // 94: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
+	22, // 95: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
+	8,  // 96: reweave.v1.Admin.FindMeters:output_type -> reweave.v1.FoundMeters
+	7,  // 97: reweave.v1.Admin.GetLabels:output_type -> reweave.v1.MeterLabels
+	27, // 98: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
+	29, // 99: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
+	81, // 100: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
+	31, // 101: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
+	19, // 102: reweave.v1.Admin.ListKept:output_type -> reweave.v1.KeptPage
+	82, // 103: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
+	34, // 104: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
+	68, // 105: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
+	59, // 106: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
+	55, // 107: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
+	57, // 108: reweave.v1.Admin.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
+	90, // [90:109] is the sub-list for method output_type
+	71, // [71:90] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -6157,10 +6279,10 @@ func file_admin_proto_init() {
 		(*KeyChange_UnixMs)(nil),
 		(*KeyChange_Fcnt)(nil),
 	}
-	file_admin_proto_msgTypes[20].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[31].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[41].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[46].OneofWrappers = []any{
+	file_admin_proto_msgTypes[22].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[33].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[43].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[48].OneofWrappers = []any{
 		(*TopologyChange_Add)(nil),
 		(*TopologyChange_Drain)(nil),
 		(*TopologyChange_Remove)(nil),
@@ -6179,7 +6301,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   58,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

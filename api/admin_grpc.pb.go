@@ -26,6 +26,7 @@ const (
 	Admin_EraseMeters_FullMethodName     = "/reweave.v1.Admin/EraseMeters"
 	Admin_GetMeter_FullMethodName        = "/reweave.v1.Admin/GetMeter"
 	Admin_FindMeters_FullMethodName      = "/reweave.v1.Admin/FindMeters"
+	Admin_GetLabels_FullMethodName       = "/reweave.v1.Admin/GetLabels"
 	Admin_Explain_FullMethodName         = "/reweave.v1.Admin/Explain"
 	Admin_GetMeterHistory_FullMethodName = "/reweave.v1.Admin/GetMeterHistory"
 	Admin_CorrectReadings_FullMethodName = "/reweave.v1.Admin/CorrectReadings"
@@ -67,6 +68,8 @@ type AdminClient interface {
 	GetMeter(ctx context.Context, in *GetMeterRequest, opts ...grpc.CallOption) (*MeterInfo, error)
 	// FindMeters returns the meters that have any of up to 50,000 external ids, whatever the case of their ASCII letters.
 	FindMeters(ctx context.Context, in *FindMetersRequest, opts ...grpc.CallOption) (*FoundMeters, error)
+	// GetLabels returns the external ids and tags of up to 50,000 meters. A change may take a second to show.
+	GetLabels(ctx context.Context, in *GetLabelsRequest, opts ...grpc.CallOption) (*MeterLabels, error)
 	Explain(ctx context.Context, in *ExplainRequest, opts ...grpc.CallOption) (*Explanation, error)
 	GetMeterHistory(ctx context.Context, in *MeterHistoryRequest, opts ...grpc.CallOption) (*MeterHistory, error)
 	// CorrectReadings decrypts readings again, with their sessions' present AppSKeys.
@@ -166,6 +169,16 @@ func (c *adminClient) FindMeters(ctx context.Context, in *FindMetersRequest, opt
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(FoundMeters)
 	err := c.cc.Invoke(ctx, Admin_FindMeters_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) GetLabels(ctx context.Context, in *GetLabelsRequest, opts ...grpc.CallOption) (*MeterLabels, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MeterLabels)
+	err := c.cc.Invoke(ctx, Admin_GetLabels_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -310,6 +323,8 @@ type AdminServer interface {
 	GetMeter(context.Context, *GetMeterRequest) (*MeterInfo, error)
 	// FindMeters returns the meters that have any of up to 50,000 external ids, whatever the case of their ASCII letters.
 	FindMeters(context.Context, *FindMetersRequest) (*FoundMeters, error)
+	// GetLabels returns the external ids and tags of up to 50,000 meters. A change may take a second to show.
+	GetLabels(context.Context, *GetLabelsRequest) (*MeterLabels, error)
 	Explain(context.Context, *ExplainRequest) (*Explanation, error)
 	GetMeterHistory(context.Context, *MeterHistoryRequest) (*MeterHistory, error)
 	// CorrectReadings decrypts readings again, with their sessions' present AppSKeys.
@@ -365,6 +380,9 @@ func (UnimplementedAdminServer) GetMeter(context.Context, *GetMeterRequest) (*Me
 }
 func (UnimplementedAdminServer) FindMeters(context.Context, *FindMetersRequest) (*FoundMeters, error) {
 	return nil, status.Error(codes.Unimplemented, "method FindMeters not implemented")
+}
+func (UnimplementedAdminServer) GetLabels(context.Context, *GetLabelsRequest) (*MeterLabels, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetLabels not implemented")
 }
 func (UnimplementedAdminServer) Explain(context.Context, *ExplainRequest) (*Explanation, error) {
 	return nil, status.Error(codes.Unimplemented, "method Explain not implemented")
@@ -542,6 +560,24 @@ func _Admin_FindMeters_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).FindMeters(ctx, req.(*FindMetersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_GetLabels_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetLabelsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).GetLabels(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_GetLabels_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).GetLabels(ctx, req.(*GetLabelsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -778,6 +814,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FindMeters",
 			Handler:    _Admin_FindMeters_Handler,
+		},
+		{
+			MethodName: "GetLabels",
+			Handler:    _Admin_GetLabels_Handler,
 		},
 		{
 			MethodName: "Explain",

@@ -437,9 +437,13 @@ type ReadRequest struct {
 	// as erased those that a restore found in some table or topic.
 	TakesInDoubt bool `protobuf:"varint,61,opt,name=takes_in_doubt,json=takesInDoubt,proto3" json:"takes_in_doubt,omitempty"`
 	// If set, the node leaves out most records that it does not select. Check those that come.
-	Selection     *Selection `protobuf:"bytes,62,opt,name=selection,proto3" json:"selection,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Selection *Selection `protobuf:"bytes,62,opt,name=selection,proto3" json:"selection,omitempty"`
+	// Fill each record's labels.
+	WithLabels bool `protobuf:"varint,100,opt,name=with_labels,json=withLabels,proto3" json:"with_labels,omitempty"`
+	// Verdicts only: send just those with late_clean_copy. Release 0.7 sends all.
+	LateCleanCopiesOnly bool `protobuf:"varint,101,opt,name=late_clean_copies_only,json=lateCleanCopiesOnly,proto3" json:"late_clean_copies_only,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -547,6 +551,20 @@ func (x *ReadRequest) GetSelection() *Selection {
 		return x.Selection
 	}
 	return nil
+}
+
+func (x *ReadRequest) GetWithLabels() bool {
+	if x != nil {
+		return x.WithLabels
+	}
+	return false
+}
+
+func (x *ReadRequest) GetLateCleanCopiesOnly() bool {
+	if x != nil {
+		return x.LateCleanCopiesOnly
+	}
+	return false
 }
 
 // Selection asks for the records of some meters, or of some period, or both. The node may still have to read past the others.
@@ -823,7 +841,9 @@ type Reading struct {
 	InDoubt bool `protobuf:"varint,40,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// Its meter was registered with no AppSKey, or a restored cluster lacks its key, so it was not decrypted.
 	// The ciphertext in phy_payload is all that there is.
-	NoAppSKey     bool `protobuf:"varint,41,opt,name=no_app_s_key,json=noAppSKey,proto3" json:"no_app_s_key,omitempty"`
+	NoAppSKey bool `protobuf:"varint,41,opt,name=no_app_s_key,json=noAppSKey,proto3" json:"no_app_s_key,omitempty"`
+	// If the request had with_labels: those that its meter has now, if any.
+	Labels        *Labels `protobuf:"bytes,100,opt,name=labels,proto3" json:"labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1040,6 +1060,120 @@ func (x *Reading) GetNoAppSKey() bool {
 	return false
 }
 
+func (x *Reading) GetLabels() *Labels {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+// Labels are what the operator calls a meter. No feed stores them.
+type Labels struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ExternalId string                 `protobuf:"bytes,1,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
+	// In the order of their names.
+	Tags          []*Tag `protobuf:"bytes,2,rep,name=tags,proto3" json:"tags,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Labels) Reset() {
+	*x = Labels{}
+	mi := &file_feed_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Labels) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Labels) ProtoMessage() {}
+
+func (x *Labels) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Labels.ProtoReflect.Descriptor instead.
+func (*Labels) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Labels) GetExternalId() string {
+	if x != nil {
+		return x.ExternalId
+	}
+	return ""
+}
+
+func (x *Labels) GetTags() []*Tag {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+// Tag puts a meter in a group, such as a district.
+type Tag struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Value         string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tag) Reset() {
+	*x = Tag{}
+	mi := &file_feed_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tag) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tag) ProtoMessage() {}
+
+func (x *Tag) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tag.ProtoReflect.Descriptor instead.
+func (*Tag) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Tag) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Tag) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
 // Pause is a time in which a meter was to send a reading at each interval, and used too few counters for that.
 type Pause struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1051,7 +1185,7 @@ type Pause struct {
 
 func (x *Pause) Reset() {
 	*x = Pause{}
-	mi := &file_feed_proto_msgTypes[7]
+	mi := &file_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1197,7 @@ func (x *Pause) String() string {
 func (*Pause) ProtoMessage() {}
 
 func (x *Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[7]
+	mi := &file_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1210,7 @@ func (x *Pause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pause.ProtoReflect.Descriptor instead.
 func (*Pause) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{7}
+	return file_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Pause) GetSinceUnix() uint32 {
@@ -1104,7 +1238,7 @@ type Reception struct {
 
 func (x *Reception) Reset() {
 	*x = Reception{}
-	mi := &file_feed_proto_msgTypes[8]
+	mi := &file_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1250,7 @@ func (x *Reception) String() string {
 func (*Reception) ProtoMessage() {}
 
 func (x *Reception) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[8]
+	mi := &file_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1263,7 @@ func (x *Reception) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reception.ProtoReflect.Descriptor instead.
 func (*Reception) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{8}
+	return file_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Reception) GetStation() uint64 {
@@ -1164,7 +1298,7 @@ type VerdictBatch struct {
 
 func (x *VerdictBatch) Reset() {
 	*x = VerdictBatch{}
-	mi := &file_feed_proto_msgTypes[9]
+	mi := &file_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1310,7 @@ func (x *VerdictBatch) String() string {
 func (*VerdictBatch) ProtoMessage() {}
 
 func (x *VerdictBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[9]
+	mi := &file_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1323,7 @@ func (x *VerdictBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictBatch.ProtoReflect.Descriptor instead.
 func (*VerdictBatch) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{9}
+	return file_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VerdictBatch) GetShard() uint32 {
@@ -1282,14 +1416,18 @@ type Verdict struct {
 	// It may be of a meter that has been erased, and only its offset is left. Pass over it.
 	Erased bool `protobuf:"varint,20,opt,name=erased,proto3" json:"erased,omitempty"`
 	// As in Reading.
-	TimeUncertain bool `protobuf:"varint,30,opt,name=time_uncertain,json=timeUncertain,proto3" json:"time_uncertain,omitempty"`
+	TimeUncertain bool    `protobuf:"varint,30,opt,name=time_uncertain,json=timeUncertain,proto3" json:"time_uncertain,omitempty"`
+	Labels        *Labels `protobuf:"bytes,100,opt,name=labels,proto3" json:"labels,omitempty"`
+	// This is the first clean copy of a reading that was rebuilt before it came, so that reading no longer counts as rescued.
+	// It is set from format level 7 on.
+	LateCleanCopy bool `protobuf:"varint,101,opt,name=late_clean_copy,json=lateCleanCopy,proto3" json:"late_clean_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_feed_proto_msgTypes[10]
+	mi := &file_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1439,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[10]
+	mi := &file_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1452,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{10}
+	return file_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Verdict) GetOffset() uint64 {
@@ -1415,6 +1553,20 @@ func (x *Verdict) GetTimeUncertain() bool {
 	return false
 }
 
+func (x *Verdict) GetLabels() *Labels {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *Verdict) GetLateCleanCopy() bool {
+	if x != nil {
+		return x.LateCleanCopy
+	}
+	return false
+}
+
 type FindCopiesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1428,7 +1580,7 @@ type FindCopiesRequest struct {
 
 func (x *FindCopiesRequest) Reset() {
 	*x = FindCopiesRequest{}
-	mi := &file_feed_proto_msgTypes[11]
+	mi := &file_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1592,7 @@ func (x *FindCopiesRequest) String() string {
 func (*FindCopiesRequest) ProtoMessage() {}
 
 func (x *FindCopiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[11]
+	mi := &file_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1605,7 @@ func (x *FindCopiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindCopiesRequest.ProtoReflect.Descriptor instead.
 func (*FindCopiesRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{11}
+	return file_feed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FindCopiesRequest) GetShard() uint32 {
@@ -1488,7 +1640,7 @@ type FindCopiesResponse struct {
 
 func (x *FindCopiesResponse) Reset() {
 	*x = FindCopiesResponse{}
-	mi := &file_feed_proto_msgTypes[12]
+	mi := &file_feed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1652,7 @@ func (x *FindCopiesResponse) String() string {
 func (*FindCopiesResponse) ProtoMessage() {}
 
 func (x *FindCopiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[12]
+	mi := &file_feed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1665,7 @@ func (x *FindCopiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindCopiesResponse.ProtoReflect.Descriptor instead.
 func (*FindCopiesResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{12}
+	return file_feed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FindCopiesResponse) GetVerdicts() []*Verdict {
@@ -1533,7 +1685,7 @@ type FindReadableRequest struct {
 
 func (x *FindReadableRequest) Reset() {
 	*x = FindReadableRequest{}
-	mi := &file_feed_proto_msgTypes[13]
+	mi := &file_feed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1697,7 @@ func (x *FindReadableRequest) String() string {
 func (*FindReadableRequest) ProtoMessage() {}
 
 func (x *FindReadableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[13]
+	mi := &file_feed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1710,7 @@ func (x *FindReadableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindReadableRequest.ProtoReflect.Descriptor instead.
 func (*FindReadableRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{13}
+	return file_feed_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FindReadableRequest) GetShard() uint32 {
@@ -1586,7 +1738,7 @@ type FindReadableResponse struct {
 
 func (x *FindReadableResponse) Reset() {
 	*x = FindReadableResponse{}
-	mi := &file_feed_proto_msgTypes[14]
+	mi := &file_feed_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1750,7 @@ func (x *FindReadableResponse) String() string {
 func (*FindReadableResponse) ProtoMessage() {}
 
 func (x *FindReadableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[14]
+	mi := &file_feed_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1763,7 @@ func (x *FindReadableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindReadableResponse.ProtoReflect.Descriptor instead.
 func (*FindReadableResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{14}
+	return file_feed_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FindReadableResponse) GetOffset() uint64 {
@@ -1631,7 +1783,7 @@ type ReadingName struct {
 
 func (x *ReadingName) Reset() {
 	*x = ReadingName{}
-	mi := &file_feed_proto_msgTypes[15]
+	mi := &file_feed_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1795,7 @@ func (x *ReadingName) String() string {
 func (*ReadingName) ProtoMessage() {}
 
 func (x *ReadingName) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[15]
+	mi := &file_feed_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1808,7 @@ func (x *ReadingName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadingName.ProtoReflect.Descriptor instead.
 func (*ReadingName) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{15}
+	return file_feed_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadingName) GetSession() uint64 {
@@ -1681,7 +1833,7 @@ type GetConsumerTicketRequest struct {
 
 func (x *GetConsumerTicketRequest) Reset() {
 	*x = GetConsumerTicketRequest{}
-	mi := &file_feed_proto_msgTypes[16]
+	mi := &file_feed_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1845,7 @@ func (x *GetConsumerTicketRequest) String() string {
 func (*GetConsumerTicketRequest) ProtoMessage() {}
 
 func (x *GetConsumerTicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[16]
+	mi := &file_feed_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1858,7 @@ func (x *GetConsumerTicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsumerTicketRequest.ProtoReflect.Descriptor instead.
 func (*GetConsumerTicketRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{16}
+	return file_feed_proto_rawDescGZIP(), []int{18}
 }
 
 type ConsumerTicket struct {
@@ -1719,7 +1871,7 @@ type ConsumerTicket struct {
 
 func (x *ConsumerTicket) Reset() {
 	*x = ConsumerTicket{}
-	mi := &file_feed_proto_msgTypes[17]
+	mi := &file_feed_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1883,7 @@ func (x *ConsumerTicket) String() string {
 func (*ConsumerTicket) ProtoMessage() {}
 
 func (x *ConsumerTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[17]
+	mi := &file_feed_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1896,7 @@ func (x *ConsumerTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerTicket.ProtoReflect.Descriptor instead.
 func (*ConsumerTicket) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{17}
+	return file_feed_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ConsumerTicket) GetTicket() []byte {
@@ -1775,7 +1927,7 @@ type ConsumerRequest struct {
 
 func (x *ConsumerRequest) Reset() {
 	*x = ConsumerRequest{}
-	mi := &file_feed_proto_msgTypes[18]
+	mi := &file_feed_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1939,7 @@ func (x *ConsumerRequest) String() string {
 func (*ConsumerRequest) ProtoMessage() {}
 
 func (x *ConsumerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[18]
+	mi := &file_feed_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1952,7 @@ func (x *ConsumerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerRequest.ProtoReflect.Descriptor instead.
 func (*ConsumerRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{18}
+	return file_feed_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ConsumerRequest) GetName() string {
@@ -1873,7 +2025,7 @@ type Consumer struct {
 
 func (x *Consumer) Reset() {
 	*x = Consumer{}
-	mi := &file_feed_proto_msgTypes[19]
+	mi := &file_feed_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +2037,7 @@ func (x *Consumer) String() string {
 func (*Consumer) ProtoMessage() {}
 
 func (x *Consumer) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[19]
+	mi := &file_feed_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +2050,7 @@ func (x *Consumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consumer.ProtoReflect.Descriptor instead.
 func (*Consumer) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{19}
+	return file_feed_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Consumer) GetName() string {
@@ -1978,7 +2130,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_feed_proto_msgTypes[20]
+	mi := &file_feed_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2142,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[20]
+	mi := &file_feed_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2155,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{20}
+	return file_feed_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ConfirmRequest) GetName() string {
@@ -2042,7 +2194,7 @@ type ConfirmResponse struct {
 
 func (x *ConfirmResponse) Reset() {
 	*x = ConfirmResponse{}
-	mi := &file_feed_proto_msgTypes[21]
+	mi := &file_feed_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2206,7 @@ func (x *ConfirmResponse) String() string {
 func (*ConfirmResponse) ProtoMessage() {}
 
 func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[21]
+	mi := &file_feed_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2219,7 @@ func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{21}
+	return file_feed_proto_rawDescGZIP(), []int{23}
 }
 
 type SubscribeRequest struct {
@@ -2089,14 +2241,16 @@ type SubscribeRequest struct {
 	// With resume: the holder still answers for all that it was sent, and fetches
 	// with Replay what was lost on the way. That stays
 	// unconfirmed and does not become in doubt.
-	Keeps         bool `protobuf:"varint,7,opt,name=keeps,proto3" json:"keeps,omitempty"`
+	Keeps bool `protobuf:"varint,7,opt,name=keeps,proto3" json:"keeps,omitempty"`
+	// Fill each reading's labels.
+	WithLabels    bool `protobuf:"varint,100,opt,name=with_labels,json=withLabels,proto3" json:"with_labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_feed_proto_msgTypes[22]
+	mi := &file_feed_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2262,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[22]
+	mi := &file_feed_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2275,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{22}
+	return file_feed_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SubscribeRequest) GetName() string {
@@ -2173,20 +2327,29 @@ func (x *SubscribeRequest) GetKeeps() bool {
 	return false
 }
 
+func (x *SubscribeRequest) GetWithLabels() bool {
+	if x != nil {
+		return x.WithLabels
+	}
+	return false
+}
+
 type ReplayRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Span  *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
 	// The caller passes over readings that have `erased` set, as every caller must.
 	PassesErased bool `protobuf:"varint,2,opt,name=passes_erased,json=passesErased,proto3" json:"passes_erased,omitempty"`
 	// Leave out the readings that have not been erased.
-	OnlyErased    bool `protobuf:"varint,70,opt,name=only_erased,json=onlyErased,proto3" json:"only_erased,omitempty"`
+	OnlyErased bool `protobuf:"varint,70,opt,name=only_erased,json=onlyErased,proto3" json:"only_erased,omitempty"`
+	// Fill each reading's labels.
+	WithLabels    bool `protobuf:"varint,100,opt,name=with_labels,json=withLabels,proto3" json:"with_labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplayRequest) Reset() {
 	*x = ReplayRequest{}
-	mi := &file_feed_proto_msgTypes[23]
+	mi := &file_feed_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2361,7 @@ func (x *ReplayRequest) String() string {
 func (*ReplayRequest) ProtoMessage() {}
 
 func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[23]
+	mi := &file_feed_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2374,7 @@ func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayRequest.ProtoReflect.Descriptor instead.
 func (*ReplayRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{23}
+	return file_feed_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplayRequest) GetSpan() *Span {
@@ -2235,6 +2398,13 @@ func (x *ReplayRequest) GetOnlyErased() bool {
 	return false
 }
 
+func (x *ReplayRequest) GetWithLabels() bool {
+	if x != nil {
+		return x.WithLabels
+	}
+	return false
+}
+
 type SettleRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2249,7 +2419,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_feed_proto_msgTypes[24]
+	mi := &file_feed_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2431,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[24]
+	mi := &file_feed_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2444,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{24}
+	return file_feed_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SettleRequest) GetName() string {
@@ -2313,7 +2483,7 @@ type SettleResponse struct {
 
 func (x *SettleResponse) Reset() {
 	*x = SettleResponse{}
-	mi := &file_feed_proto_msgTypes[25]
+	mi := &file_feed_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2495,7 @@ func (x *SettleResponse) String() string {
 func (*SettleResponse) ProtoMessage() {}
 
 func (x *SettleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[25]
+	mi := &file_feed_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2338,7 +2508,7 @@ func (x *SettleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleResponse.ProtoReflect.Descriptor instead.
 func (*SettleResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{25}
+	return file_feed_proto_rawDescGZIP(), []int{27}
 }
 
 type ReleaseRequest struct {
@@ -2352,7 +2522,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_feed_proto_msgTypes[26]
+	mi := &file_feed_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2534,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[26]
+	mi := &file_feed_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2547,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{26}
+	return file_feed_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReleaseRequest) GetName() string {
@@ -2409,7 +2579,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_feed_proto_msgTypes[27]
+	mi := &file_feed_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2591,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[27]
+	mi := &file_feed_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2604,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{27}
+	return file_feed_proto_rawDescGZIP(), []int{29}
 }
 
 type DoubtRequest struct {
@@ -2450,7 +2620,7 @@ type DoubtRequest struct {
 
 func (x *DoubtRequest) Reset() {
 	*x = DoubtRequest{}
-	mi := &file_feed_proto_msgTypes[28]
+	mi := &file_feed_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2632,7 @@ func (x *DoubtRequest) String() string {
 func (*DoubtRequest) ProtoMessage() {}
 
 func (x *DoubtRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[28]
+	mi := &file_feed_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2645,7 @@ func (x *DoubtRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoubtRequest.ProtoReflect.Descriptor instead.
 func (*DoubtRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{28}
+	return file_feed_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DoubtRequest) GetName() string {
@@ -2514,7 +2684,7 @@ type DoubtResponse struct {
 
 func (x *DoubtResponse) Reset() {
 	*x = DoubtResponse{}
-	mi := &file_feed_proto_msgTypes[29]
+	mi := &file_feed_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2696,7 @@ func (x *DoubtResponse) String() string {
 func (*DoubtResponse) ProtoMessage() {}
 
 func (x *DoubtResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[29]
+	mi := &file_feed_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2709,7 @@ func (x *DoubtResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoubtResponse.ProtoReflect.Descriptor instead.
 func (*DoubtResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{29}
+	return file_feed_proto_rawDescGZIP(), []int{31}
 }
 
 // Forwarder is what one process says of itself.
@@ -2580,7 +2750,7 @@ type Forwarder struct {
 
 func (x *Forwarder) Reset() {
 	*x = Forwarder{}
-	mi := &file_feed_proto_msgTypes[30]
+	mi := &file_feed_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2762,7 @@ func (x *Forwarder) String() string {
 func (*Forwarder) ProtoMessage() {}
 
 func (x *Forwarder) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[30]
+	mi := &file_feed_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2775,7 @@ func (x *Forwarder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarder.ProtoReflect.Descriptor instead.
 func (*Forwarder) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{30}
+	return file_feed_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Forwarder) GetName() string {
@@ -2722,7 +2892,7 @@ type Forwarders struct {
 
 func (x *Forwarders) Reset() {
 	*x = Forwarders{}
-	mi := &file_feed_proto_msgTypes[31]
+	mi := &file_feed_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2734,7 +2904,7 @@ func (x *Forwarders) String() string {
 func (*Forwarders) ProtoMessage() {}
 
 func (x *Forwarders) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[31]
+	mi := &file_feed_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2747,7 +2917,7 @@ func (x *Forwarders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarders.ProtoReflect.Descriptor instead.
 func (*Forwarders) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{31}
+	return file_feed_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Forwarders) GetOthers() []*Forwarder {
@@ -2774,7 +2944,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x10\n" +
 	"\x03gap\x18\x04 \x01(\x04R\x03gap\x12\x16\n" +
-	"\x06sparse\x18\x1e \x01(\bR\x06sparse\"\xc7\x03\n" +
+	"\x06sparse\x18\x1e \x01(\bR\x06sparse\"\x9d\x04\n" +
 	"\vReadRequest\x12,\n" +
 	"\acursors\x18\x01 \x03(\v2\x12.reweave.v1.CursorR\acursors\x12,\n" +
 	"\x12shards_from_oldest\x18\x02 \x03(\rR\x10shardsFromOldest\x12,\n" +
@@ -2788,7 +2958,10 @@ const file_feed_proto_rawDesc = "" +
 	"leadersEnd\x12\x1a\n" +
 	"\bconsumer\x18< \x01(\tR\bconsumer\x12$\n" +
 	"\x0etakes_in_doubt\x18= \x01(\bR\ftakesInDoubt\x123\n" +
-	"\tselection\x18> \x01(\v2\x15.reweave.v1.SelectionR\tselection\"n\n" +
+	"\tselection\x18> \x01(\v2\x15.reweave.v1.SelectionR\tselection\x12\x1f\n" +
+	"\vwith_labels\x18d \x01(\bR\n" +
+	"withLabels\x123\n" +
+	"\x16late_clean_copies_only\x18e \x01(\bR\x13lateCleanCopiesOnly\"n\n" +
 	"\tSelection\x12\x19\n" +
 	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\x12\"\n" +
 	"\rsince_unix_ms\x18\x02 \x01(\x03R\vsinceUnixMs\x12\"\n" +
@@ -2811,7 +2984,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x0fearlier_history\x18= \x01(\x06R\x0eearlierHistory\x12\x19\n" +
 	"\x05tried\x18F \x01(\x04H\x01R\x05tried\x88\x01\x01B\x11\n" +
 	"\x0f_earlier_cursorB\b\n" +
-	"\x06_tried\"\xe8\x06\n" +
+	"\x06_tried\"\x94\a\n" +
 	"\aReading\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x17\n" +
 	"\adev_eui\x18\x02 \x01(\x06R\x06devEui\x12\x19\n" +
@@ -2845,9 +3018,17 @@ const file_feed_proto_rawDesc = "" +
 	"\x0etime_uncertain\x18\x1e \x01(\bR\rtimeUncertain\x12'\n" +
 	"\x05pause\x18\x1f \x01(\v2\x11.reweave.v1.PauseR\x05pause\x12\x19\n" +
 	"\bin_doubt\x18( \x01(\bR\ainDoubt\x12\x1f\n" +
-	"\fno_app_s_key\x18) \x01(\bR\tnoAppSKeyB\b\n" +
+	"\fno_app_s_key\x18) \x01(\bR\tnoAppSKey\x12*\n" +
+	"\x06labels\x18d \x01(\v2\x12.reweave.v1.LabelsR\x06labelsB\b\n" +
 	"\x06_fportB\b\n" +
-	"\x06_shard\"E\n" +
+	"\x06_shard\"N\n" +
+	"\x06Labels\x12\x1f\n" +
+	"\vexternal_id\x18\x01 \x01(\tR\n" +
+	"externalId\x12#\n" +
+	"\x04tags\x18\x02 \x03(\v2\x0f.reweave.v1.TagR\x04tags\"/\n" +
+	"\x03Tag\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"E\n" +
 	"\x05Pause\x12\x1d\n" +
 	"\n" +
 	"since_unix\x18\x01 \x01(\rR\tsinceUnix\x12\x1d\n" +
@@ -2868,7 +3049,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x0eearlier_cursor\x18\a \x01(\x04H\x00R\rearlierCursor\x88\x01\x01\x12\x18\n" +
 	"\ahistory\x18< \x01(\x06R\ahistory\x12'\n" +
 	"\x0fearlier_history\x18= \x01(\x06R\x0eearlierHistoryB\x11\n" +
-	"\x0f_earlier_cursor\"\xcc\x03\n" +
+	"\x0f_earlier_cursor\"\xa0\x04\n" +
 	"\aVerdict\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x18\n" +
 	"\astation\x18\x02 \x01(\x06R\astation\x12*\n" +
@@ -2886,7 +3067,9 @@ const file_feed_proto_rawDesc = "" +
 	"timeUnixMs\x12\x1a\n" +
 	"\bpresumed\x18( \x01(\bR\bpresumed\x12\x16\n" +
 	"\x06erased\x18\x14 \x01(\bR\x06erased\x12%\n" +
-	"\x0etime_uncertain\x18\x1e \x01(\bR\rtimeUncertain\"\x82\x01\n" +
+	"\x0etime_uncertain\x18\x1e \x01(\bR\rtimeUncertain\x12*\n" +
+	"\x06labels\x18d \x01(\v2\x12.reweave.v1.LabelsR\x06labels\x12&\n" +
+	"\x0flate_clean_copy\x18e \x01(\bR\rlateCleanCopy\"\x82\x01\n" +
 	"\x11FindCopiesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x123\n" +
 	"\breadings\x18\x02 \x03(\v2\x17.reweave.v1.ReadingNameR\breadings\x12\"\n" +
@@ -2929,7 +3112,7 @@ const file_feed_proto_rawDesc = "" +
 	"\acursors\x18\x02 \x03(\v2\x12.reweave.v1.CursorR\acursors\x12\x16\n" +
 	"\x06ticket\x18\x03 \x01(\fR\x06ticket\x12(\n" +
 	"\x05began\x18\x04 \x03(\v2\x12.reweave.v1.CursorR\x05began\"\x11\n" +
-	"\x0fConfirmResponse\"\xd7\x01\n" +
+	"\x0fConfirmResponse\"\xf8\x01\n" +
 	"\x10SubscribeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12\x12\n" +
@@ -2937,12 +3120,16 @@ const file_feed_proto_rawDesc = "" +
 	"\x06resume\x18\x04 \x03(\v2\x12.reweave.v1.CursorR\x06resume\x12\x1a\n" +
 	"\bstopping\x18\x05 \x01(\bR\bstopping\x12%\n" +
 	"\x0efollows_splits\x18\x06 \x01(\bR\rfollowsSplits\x12\x14\n" +
-	"\x05keeps\x18\a \x01(\bR\x05keeps\"{\n" +
+	"\x05keeps\x18\a \x01(\bR\x05keeps\x12\x1f\n" +
+	"\vwith_labels\x18d \x01(\bR\n" +
+	"withLabels\"\x9c\x01\n" +
 	"\rReplayRequest\x12$\n" +
 	"\x04span\x18\x01 \x01(\v2\x10.reweave.v1.SpanR\x04span\x12#\n" +
 	"\rpasses_erased\x18\x02 \x01(\bR\fpassesErased\x12\x1f\n" +
 	"\vonly_erased\x18F \x01(\bR\n" +
-	"onlyErased\"}\n" +
+	"onlyErased\x12\x1f\n" +
+	"\vwith_labels\x18d \x01(\bR\n" +
+	"withLabels\"}\n" +
 	"\rSettleRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\x12\x16\n" +
@@ -3046,7 +3233,7 @@ func file_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_feed_proto_goTypes = []any{
 	(Profile)(0),                     // 0: reweave.v1.Profile
 	(Outcome)(0),                     // 1: reweave.v1.Outcome
@@ -3058,35 +3245,37 @@ var file_feed_proto_goTypes = []any{
 	(*Selection)(nil),                // 7: reweave.v1.Selection
 	(*ReadingBatch)(nil),             // 8: reweave.v1.ReadingBatch
 	(*Reading)(nil),                  // 9: reweave.v1.Reading
-	(*Pause)(nil),                    // 10: reweave.v1.Pause
-	(*Reception)(nil),                // 11: reweave.v1.Reception
-	(*VerdictBatch)(nil),             // 12: reweave.v1.VerdictBatch
-	(*Verdict)(nil),                  // 13: reweave.v1.Verdict
-	(*FindCopiesRequest)(nil),        // 14: reweave.v1.FindCopiesRequest
-	(*FindCopiesResponse)(nil),       // 15: reweave.v1.FindCopiesResponse
-	(*FindReadableRequest)(nil),      // 16: reweave.v1.FindReadableRequest
-	(*FindReadableResponse)(nil),     // 17: reweave.v1.FindReadableResponse
-	(*ReadingName)(nil),              // 18: reweave.v1.ReadingName
-	(*GetConsumerTicketRequest)(nil), // 19: reweave.v1.GetConsumerTicketRequest
-	(*ConsumerTicket)(nil),           // 20: reweave.v1.ConsumerTicket
-	(*ConsumerRequest)(nil),          // 21: reweave.v1.ConsumerRequest
-	(*Consumer)(nil),                 // 22: reweave.v1.Consumer
-	(*ConfirmRequest)(nil),           // 23: reweave.v1.ConfirmRequest
-	(*ConfirmResponse)(nil),          // 24: reweave.v1.ConfirmResponse
-	(*SubscribeRequest)(nil),         // 25: reweave.v1.SubscribeRequest
-	(*ReplayRequest)(nil),            // 26: reweave.v1.ReplayRequest
-	(*SettleRequest)(nil),            // 27: reweave.v1.SettleRequest
-	(*SettleResponse)(nil),           // 28: reweave.v1.SettleResponse
-	(*ReleaseRequest)(nil),           // 29: reweave.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),          // 30: reweave.v1.ReleaseResponse
-	(*DoubtRequest)(nil),             // 31: reweave.v1.DoubtRequest
-	(*DoubtResponse)(nil),            // 32: reweave.v1.DoubtResponse
-	(*Forwarder)(nil),                // 33: reweave.v1.Forwarder
-	(*Forwarders)(nil),               // 34: reweave.v1.Forwarders
-	(*Report)(nil),                   // 35: reweave.v1.Report
-	(*Forgotten)(nil),                // 36: reweave.v1.Forgotten
-	(Forwarding)(0),                  // 37: reweave.v1.Forwarding
-	(*Topology)(nil),                 // 38: reweave.v1.Topology
+	(*Labels)(nil),                   // 10: reweave.v1.Labels
+	(*Tag)(nil),                      // 11: reweave.v1.Tag
+	(*Pause)(nil),                    // 12: reweave.v1.Pause
+	(*Reception)(nil),                // 13: reweave.v1.Reception
+	(*VerdictBatch)(nil),             // 14: reweave.v1.VerdictBatch
+	(*Verdict)(nil),                  // 15: reweave.v1.Verdict
+	(*FindCopiesRequest)(nil),        // 16: reweave.v1.FindCopiesRequest
+	(*FindCopiesResponse)(nil),       // 17: reweave.v1.FindCopiesResponse
+	(*FindReadableRequest)(nil),      // 18: reweave.v1.FindReadableRequest
+	(*FindReadableResponse)(nil),     // 19: reweave.v1.FindReadableResponse
+	(*ReadingName)(nil),              // 20: reweave.v1.ReadingName
+	(*GetConsumerTicketRequest)(nil), // 21: reweave.v1.GetConsumerTicketRequest
+	(*ConsumerTicket)(nil),           // 22: reweave.v1.ConsumerTicket
+	(*ConsumerRequest)(nil),          // 23: reweave.v1.ConsumerRequest
+	(*Consumer)(nil),                 // 24: reweave.v1.Consumer
+	(*ConfirmRequest)(nil),           // 25: reweave.v1.ConfirmRequest
+	(*ConfirmResponse)(nil),          // 26: reweave.v1.ConfirmResponse
+	(*SubscribeRequest)(nil),         // 27: reweave.v1.SubscribeRequest
+	(*ReplayRequest)(nil),            // 28: reweave.v1.ReplayRequest
+	(*SettleRequest)(nil),            // 29: reweave.v1.SettleRequest
+	(*SettleResponse)(nil),           // 30: reweave.v1.SettleResponse
+	(*ReleaseRequest)(nil),           // 31: reweave.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),          // 32: reweave.v1.ReleaseResponse
+	(*DoubtRequest)(nil),             // 33: reweave.v1.DoubtRequest
+	(*DoubtResponse)(nil),            // 34: reweave.v1.DoubtResponse
+	(*Forwarder)(nil),                // 35: reweave.v1.Forwarder
+	(*Forwarders)(nil),               // 36: reweave.v1.Forwarders
+	(*Report)(nil),                   // 37: reweave.v1.Report
+	(*Forgotten)(nil),                // 38: reweave.v1.Forgotten
+	(Forwarding)(0),                  // 39: reweave.v1.Forwarding
+	(*Topology)(nil),                 // 40: reweave.v1.Topology
 }
 var file_feed_proto_depIdxs = []int32{
 	4,  // 0: reweave.v1.ReadRequest.cursors:type_name -> reweave.v1.Cursor
@@ -3094,66 +3283,69 @@ var file_feed_proto_depIdxs = []int32{
 	9,  // 2: reweave.v1.ReadingBatch.readings:type_name -> reweave.v1.Reading
 	5,  // 3: reweave.v1.ReadingBatch.in_doubt:type_name -> reweave.v1.Span
 	0,  // 4: reweave.v1.Reading.profile:type_name -> reweave.v1.Profile
-	11, // 5: reweave.v1.Reading.receptions:type_name -> reweave.v1.Reception
-	10, // 6: reweave.v1.Reading.pause:type_name -> reweave.v1.Pause
-	35, // 7: reweave.v1.Reception.report:type_name -> reweave.v1.Report
-	13, // 8: reweave.v1.VerdictBatch.verdicts:type_name -> reweave.v1.Verdict
-	35, // 9: reweave.v1.Verdict.report:type_name -> reweave.v1.Report
-	1,  // 10: reweave.v1.Verdict.outcome:type_name -> reweave.v1.Outcome
-	2,  // 11: reweave.v1.Verdict.reason:type_name -> reweave.v1.Reason
-	18, // 12: reweave.v1.FindCopiesRequest.readings:type_name -> reweave.v1.ReadingName
-	13, // 13: reweave.v1.FindCopiesResponse.verdicts:type_name -> reweave.v1.Verdict
-	5,  // 14: reweave.v1.ConsumerRequest.within:type_name -> reweave.v1.Span
-	5,  // 15: reweave.v1.Consumer.unconfirmed:type_name -> reweave.v1.Span
-	5,  // 16: reweave.v1.Consumer.in_doubt:type_name -> reweave.v1.Span
-	5,  // 17: reweave.v1.Consumer.outstanding:type_name -> reweave.v1.Span
-	36, // 18: reweave.v1.Consumer.forgotten:type_name -> reweave.v1.Forgotten
-	4,  // 19: reweave.v1.ConfirmRequest.cursors:type_name -> reweave.v1.Cursor
-	4,  // 20: reweave.v1.ConfirmRequest.began:type_name -> reweave.v1.Cursor
-	4,  // 21: reweave.v1.SubscribeRequest.resume:type_name -> reweave.v1.Cursor
-	5,  // 22: reweave.v1.ReplayRequest.span:type_name -> reweave.v1.Span
-	5,  // 23: reweave.v1.SettleRequest.spans:type_name -> reweave.v1.Span
-	4,  // 24: reweave.v1.ReleaseRequest.cursors:type_name -> reweave.v1.Cursor
-	4,  // 25: reweave.v1.DoubtRequest.cursor:type_name -> reweave.v1.Cursor
-	37, // 26: reweave.v1.Forwarder.forwarding:type_name -> reweave.v1.Forwarding
-	33, // 27: reweave.v1.Forwarders.others:type_name -> reweave.v1.Forwarder
-	3,  // 28: reweave.v1.Feed.GetTopology:input_type -> reweave.v1.GetTopologyRequest
-	6,  // 29: reweave.v1.Feed.ReadReadings:input_type -> reweave.v1.ReadRequest
-	6,  // 30: reweave.v1.Feed.ReadVerdicts:input_type -> reweave.v1.ReadRequest
-	14, // 31: reweave.v1.Feed.FindCopies:input_type -> reweave.v1.FindCopiesRequest
-	16, // 32: reweave.v1.Feed.FindReadable:input_type -> reweave.v1.FindReadableRequest
-	19, // 33: reweave.v1.Feed.GetConsumerTicket:input_type -> reweave.v1.GetConsumerTicketRequest
-	21, // 34: reweave.v1.Feed.Register:input_type -> reweave.v1.ConsumerRequest
-	21, // 35: reweave.v1.Feed.Unregister:input_type -> reweave.v1.ConsumerRequest
-	21, // 36: reweave.v1.Feed.GetConsumer:input_type -> reweave.v1.ConsumerRequest
-	23, // 37: reweave.v1.Feed.Confirm:input_type -> reweave.v1.ConfirmRequest
-	25, // 38: reweave.v1.Feed.Subscribe:input_type -> reweave.v1.SubscribeRequest
-	26, // 39: reweave.v1.Feed.Replay:input_type -> reweave.v1.ReplayRequest
-	27, // 40: reweave.v1.Feed.Settle:input_type -> reweave.v1.SettleRequest
-	29, // 41: reweave.v1.Feed.Release:input_type -> reweave.v1.ReleaseRequest
-	31, // 42: reweave.v1.Feed.Doubt:input_type -> reweave.v1.DoubtRequest
-	33, // 43: reweave.v1.Feed.Attend:input_type -> reweave.v1.Forwarder
-	38, // 44: reweave.v1.Feed.GetTopology:output_type -> reweave.v1.Topology
-	8,  // 45: reweave.v1.Feed.ReadReadings:output_type -> reweave.v1.ReadingBatch
-	12, // 46: reweave.v1.Feed.ReadVerdicts:output_type -> reweave.v1.VerdictBatch
-	15, // 47: reweave.v1.Feed.FindCopies:output_type -> reweave.v1.FindCopiesResponse
-	17, // 48: reweave.v1.Feed.FindReadable:output_type -> reweave.v1.FindReadableResponse
-	20, // 49: reweave.v1.Feed.GetConsumerTicket:output_type -> reweave.v1.ConsumerTicket
-	22, // 50: reweave.v1.Feed.Register:output_type -> reweave.v1.Consumer
-	22, // 51: reweave.v1.Feed.Unregister:output_type -> reweave.v1.Consumer
-	22, // 52: reweave.v1.Feed.GetConsumer:output_type -> reweave.v1.Consumer
-	24, // 53: reweave.v1.Feed.Confirm:output_type -> reweave.v1.ConfirmResponse
-	8,  // 54: reweave.v1.Feed.Subscribe:output_type -> reweave.v1.ReadingBatch
-	8,  // 55: reweave.v1.Feed.Replay:output_type -> reweave.v1.ReadingBatch
-	28, // 56: reweave.v1.Feed.Settle:output_type -> reweave.v1.SettleResponse
-	30, // 57: reweave.v1.Feed.Release:output_type -> reweave.v1.ReleaseResponse
-	32, // 58: reweave.v1.Feed.Doubt:output_type -> reweave.v1.DoubtResponse
-	34, // 59: reweave.v1.Feed.Attend:output_type -> reweave.v1.Forwarders
-	44, // [44:60] is the sub-list for method output_type
-	28, // [28:44] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	13, // 5: reweave.v1.Reading.receptions:type_name -> reweave.v1.Reception
+	12, // 6: reweave.v1.Reading.pause:type_name -> reweave.v1.Pause
+	10, // 7: reweave.v1.Reading.labels:type_name -> reweave.v1.Labels
+	11, // 8: reweave.v1.Labels.tags:type_name -> reweave.v1.Tag
+	37, // 9: reweave.v1.Reception.report:type_name -> reweave.v1.Report
+	15, // 10: reweave.v1.VerdictBatch.verdicts:type_name -> reweave.v1.Verdict
+	37, // 11: reweave.v1.Verdict.report:type_name -> reweave.v1.Report
+	1,  // 12: reweave.v1.Verdict.outcome:type_name -> reweave.v1.Outcome
+	2,  // 13: reweave.v1.Verdict.reason:type_name -> reweave.v1.Reason
+	10, // 14: reweave.v1.Verdict.labels:type_name -> reweave.v1.Labels
+	20, // 15: reweave.v1.FindCopiesRequest.readings:type_name -> reweave.v1.ReadingName
+	15, // 16: reweave.v1.FindCopiesResponse.verdicts:type_name -> reweave.v1.Verdict
+	5,  // 17: reweave.v1.ConsumerRequest.within:type_name -> reweave.v1.Span
+	5,  // 18: reweave.v1.Consumer.unconfirmed:type_name -> reweave.v1.Span
+	5,  // 19: reweave.v1.Consumer.in_doubt:type_name -> reweave.v1.Span
+	5,  // 20: reweave.v1.Consumer.outstanding:type_name -> reweave.v1.Span
+	38, // 21: reweave.v1.Consumer.forgotten:type_name -> reweave.v1.Forgotten
+	4,  // 22: reweave.v1.ConfirmRequest.cursors:type_name -> reweave.v1.Cursor
+	4,  // 23: reweave.v1.ConfirmRequest.began:type_name -> reweave.v1.Cursor
+	4,  // 24: reweave.v1.SubscribeRequest.resume:type_name -> reweave.v1.Cursor
+	5,  // 25: reweave.v1.ReplayRequest.span:type_name -> reweave.v1.Span
+	5,  // 26: reweave.v1.SettleRequest.spans:type_name -> reweave.v1.Span
+	4,  // 27: reweave.v1.ReleaseRequest.cursors:type_name -> reweave.v1.Cursor
+	4,  // 28: reweave.v1.DoubtRequest.cursor:type_name -> reweave.v1.Cursor
+	39, // 29: reweave.v1.Forwarder.forwarding:type_name -> reweave.v1.Forwarding
+	35, // 30: reweave.v1.Forwarders.others:type_name -> reweave.v1.Forwarder
+	3,  // 31: reweave.v1.Feed.GetTopology:input_type -> reweave.v1.GetTopologyRequest
+	6,  // 32: reweave.v1.Feed.ReadReadings:input_type -> reweave.v1.ReadRequest
+	6,  // 33: reweave.v1.Feed.ReadVerdicts:input_type -> reweave.v1.ReadRequest
+	16, // 34: reweave.v1.Feed.FindCopies:input_type -> reweave.v1.FindCopiesRequest
+	18, // 35: reweave.v1.Feed.FindReadable:input_type -> reweave.v1.FindReadableRequest
+	21, // 36: reweave.v1.Feed.GetConsumerTicket:input_type -> reweave.v1.GetConsumerTicketRequest
+	23, // 37: reweave.v1.Feed.Register:input_type -> reweave.v1.ConsumerRequest
+	23, // 38: reweave.v1.Feed.Unregister:input_type -> reweave.v1.ConsumerRequest
+	23, // 39: reweave.v1.Feed.GetConsumer:input_type -> reweave.v1.ConsumerRequest
+	25, // 40: reweave.v1.Feed.Confirm:input_type -> reweave.v1.ConfirmRequest
+	27, // 41: reweave.v1.Feed.Subscribe:input_type -> reweave.v1.SubscribeRequest
+	28, // 42: reweave.v1.Feed.Replay:input_type -> reweave.v1.ReplayRequest
+	29, // 43: reweave.v1.Feed.Settle:input_type -> reweave.v1.SettleRequest
+	31, // 44: reweave.v1.Feed.Release:input_type -> reweave.v1.ReleaseRequest
+	33, // 45: reweave.v1.Feed.Doubt:input_type -> reweave.v1.DoubtRequest
+	35, // 46: reweave.v1.Feed.Attend:input_type -> reweave.v1.Forwarder
+	40, // 47: reweave.v1.Feed.GetTopology:output_type -> reweave.v1.Topology
+	8,  // 48: reweave.v1.Feed.ReadReadings:output_type -> reweave.v1.ReadingBatch
+	14, // 49: reweave.v1.Feed.ReadVerdicts:output_type -> reweave.v1.VerdictBatch
+	17, // 50: reweave.v1.Feed.FindCopies:output_type -> reweave.v1.FindCopiesResponse
+	19, // 51: reweave.v1.Feed.FindReadable:output_type -> reweave.v1.FindReadableResponse
+	22, // 52: reweave.v1.Feed.GetConsumerTicket:output_type -> reweave.v1.ConsumerTicket
+	24, // 53: reweave.v1.Feed.Register:output_type -> reweave.v1.Consumer
+	24, // 54: reweave.v1.Feed.Unregister:output_type -> reweave.v1.Consumer
+	24, // 55: reweave.v1.Feed.GetConsumer:output_type -> reweave.v1.Consumer
+	26, // 56: reweave.v1.Feed.Confirm:output_type -> reweave.v1.ConfirmResponse
+	8,  // 57: reweave.v1.Feed.Subscribe:output_type -> reweave.v1.ReadingBatch
+	8,  // 58: reweave.v1.Feed.Replay:output_type -> reweave.v1.ReadingBatch
+	30, // 59: reweave.v1.Feed.Settle:output_type -> reweave.v1.SettleResponse
+	32, // 60: reweave.v1.Feed.Release:output_type -> reweave.v1.ReleaseResponse
+	34, // 61: reweave.v1.Feed.Doubt:output_type -> reweave.v1.DoubtResponse
+	36, // 62: reweave.v1.Feed.Attend:output_type -> reweave.v1.Forwarders
+	47, // [47:63] is the sub-list for method output_type
+	31, // [31:47] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -3165,15 +3357,15 @@ func file_feed_proto_init() {
 	file_topology_proto_init()
 	file_feed_proto_msgTypes[5].OneofWrappers = []any{}
 	file_feed_proto_msgTypes[6].OneofWrappers = []any{}
-	file_feed_proto_msgTypes[9].OneofWrappers = []any{}
-	file_feed_proto_msgTypes[14].OneofWrappers = []any{}
+	file_feed_proto_msgTypes[11].OneofWrappers = []any{}
+	file_feed_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

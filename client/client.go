@@ -50,6 +50,8 @@ type Options struct {
 	// OnStall, if set, is told every 10 s of each shard whose feed no node
 	// serves, with a node's reason. It too may be called from several goroutines.
 	OnStall func(err error)
+	// WithLabels has every reading and verdict come with its meter's external id and tags, which the nodes then look up.
+	WithLabels bool
 }
 
 // Client reads a cluster's feeds and administers it, as far as its credential

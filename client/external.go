@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
 )
@@ -23,7 +25,23 @@ func (c *Client) FindMeters(ctx context.Context, externalIDs ...string) (found [
 	return found, nil
 }
 
-// ConfigureMeters changes the settings and external ids of known meters, and needs no keys. It is safe to repeat.
+// Labels returns each meter's external id and tags.
+func (c *Client) Labels(ctx context.Context, euis ...uint64) (labels []*api.Labels, _ error) {
+	const perCall = 4096 // whose answer fits a message, however long the labels are
+	for part := range slices.Chunk(euis, perCall) {
+		r, err := call[api.MeterLabels](ctx, c, api.Admin_GetLabels_FullMethodName, &api.GetLabelsRequest{DevEuis: part})
+		if status.Code(err) == codes.Unimplemented { // a node of release 0.7
+			r, err = &api.MeterLabels{Labels: make([]*api.Labels, len(part))}, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		labels = append(labels, r.Labels...)
+	}
+	return labels, nil
+}
+
+// ConfigureMeters changes the settings, external ids and tags of known meters, and needs no keys. It is safe to repeat.
 // Name each meter once. The sequence may reuse its Meter. With an error come the totals of the calls that succeeded.
 func (c *Client) ConfigureMeters(ctx context.Context, meters iter.Seq[*api.Meter]) (*api.ConfigureMetersResponse, error) {
 	const inFlight = 6

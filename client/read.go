@@ -49,6 +49,8 @@ type ReadOptions struct {
 	Concurrent bool
 	// ConfirmedRepeatsOnly keeps just the verdicts that have a phy_payload.
 	ConfirmedRepeatsOnly bool
+	// LateCleanCopiesOnly keeps the verdicts that have LateCleanCopy, though a node of release 0.7 sends all. They have no labels.
+	LateCleanCopiesOnly bool
 	// Stations, if any, keeps just those stations' verdicts, or the readings
 	// with a reception from one of them. With either filter, a batch may be
 	// empty and only move the cursor on.
@@ -213,7 +215,7 @@ func (r *reader[Batch]) walk(ctx context.Context) error {
 		if over {
 			return l.handOverFirst(shardmap.Numbers(shards.Children(int(l.shard))), func() error { return nil })
 		}
-		at := &position{shard: l.shard, next: next, history: history, known: known, sparse: r.ConfirmedRepeatsOnly || len(r.Stations) > 0 || r.Selection != nil}
+		at := &position{shard: l.shard, next: next, history: history, known: known, sparse: r.ConfirmedRepeatsOnly || r.LateCleanCopiesOnly || len(r.Stations) > 0 || r.Selection != nil}
 		if int(l.shard) < shards.First() {
 			return r.follow(ctx, l, at, false)
 		}
@@ -241,7 +243,7 @@ func (r *reader[Batch]) follow(ctx context.Context, l *leg, at *position, isChil
 			if r.OnStream != nil {
 				r.OnStream(l.shard, ch.server)
 			}
-			return r.open(api.NewFeedClient(ch), ctx, r.request(at))
+			return r.open(api.NewFeedClient(ch), ctx, r.request(at, r.Client.options.WithLabels))
 		},
 		take: func(b *Batch) error {
 			e, unplaced := r.locate(b), !at.known
@@ -285,7 +287,7 @@ func (r *reader[Batch]) checkEnded(ctx context.Context, parent uint32) error {
 	err := stream[Batch]{
 		shard: parent,
 		open: func(ctx context.Context, ch *channel) (grpc.ServerStreamingClient[Batch], error) {
-			return r.open(api.NewFeedClient(ch), ctx, r.request(end))
+			return r.open(api.NewFeedClient(ch), ctx, r.request(end, false))
 		},
 		take: func(b *Batch) error {
 			if e := r.locate(b); e.next > end.next {
@@ -323,9 +325,10 @@ func (r *reader[Batch]) show(b *Batch, e extent) error {
 	return nil
 }
 
-func (o *ReadOptions) request(at *position) *api.ReadRequest {
+func (o *ReadOptions) request(at *position, withLabels bool) *api.ReadRequest {
 	request := &api.ReadRequest{ConfirmedRepeatsOnly: o.ConfirmedRepeatsOnly, Stations: o.Stations, Selection: o.Selection, WithTypes: o.WithTypes, FollowsSplits: true, Consumer: o.Consumer}
 	request.LeadersEnd, request.TakesInDoubt = o.ToEnd && !at.begun, true
+	request.LateCleanCopiesOnly, request.WithLabels = o.LateCleanCopiesOnly, withLabels && !o.LateCleanCopiesOnly
 	switch {
 	case at.known:
 		request.Cursors = []*api.Cursor{{Shard: at.shard, Offset: at.next, History: at.history}}
@@ -371,7 +374,7 @@ func (c *Client) replay(ctx context.Context, span *api.Span, onlyErased bool, ha
 	return unlessComplete(stream[api.ReadingBatch]{
 		shard: span.Shard,
 		open: func(ctx context.Context, ch *channel) (grpc.ServerStreamingClient[api.ReadingBatch], error) {
-			return api.NewFeedClient(ch).Replay(ctx, &api.ReplayRequest{Span: &api.Span{Shard: span.Shard, From: at.next, To: span.To, Sparse: span.Sparse}, PassesErased: true, OnlyErased: onlyErased})
+			return api.NewFeedClient(ch).Replay(ctx, &api.ReplayRequest{Span: &api.Span{Shard: span.Shard, From: at.next, To: span.To, Sparse: span.Sparse}, PassesErased: true, OnlyErased: onlyErased, WithLabels: c.options.WithLabels})
 		},
 		take: func(b *api.ReadingBatch) error {
 			if news, err := at.advance(readingsExtent(b)); !news {

@@ -370,6 +370,7 @@ func (s *Subscription) receive(ctx context.Context, l *leg, h *holding, began *a
 			}
 			return api.NewFeedClient(ch).Subscribe(ctx, &api.SubscribeRequest{
 				Name: s.name, Holder: h.holder, Resume: []*api.Cursor{{Shard: shard, Offset: s.lapse(h, mayLapse), History: at.history}}, Keeps: true, FollowsSplits: true,
+				WithLabels: s.client.options.WithLabels,
 			})
 		},
 		take: func(b *api.ReadingBatch) error {

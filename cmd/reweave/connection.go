@@ -13,7 +13,10 @@ import (
 )
 
 // connection holds the flags of every command that talks to a cluster. Embed it.
-type connection struct{ cli.Access }
+type connection struct {
+	cli.Access
+	withLabels bool // as in client.Options
+}
 
 // commandPatience rides out a failover, and still answers a person soon.
 const commandPatience = 10 * time.Second
@@ -32,7 +35,7 @@ func (c *connection) clientWith(patience time.Duration) (*client.Client, error) 
 }
 
 func (c *connection) clientOf(credential *client.Credential, patience time.Duration) (*client.Client, error) {
-	return client.New(credential, client.Options{Servers: c.Server, Patience: patience, OnStall: func(err error) {
+	return client.New(credential, client.Options{Servers: c.Server, Patience: patience, WithLabels: c.withLabels, OnStall: func(err error) {
 		fmt.Fprintln(os.Stderr, "waiting:", err)
 	}})
 }

@@ -186,6 +186,7 @@ type consumersReplayCmd struct {
 }
 
 func (c *consumersReplayCmd) Run(ctx context.Context) error {
+	c.withLabels = true
 	return c.with(func(cluster *client.Client) error {
 		spans, err := parseSpans(c.Spans)
 		if len(c.Spans) == 0 {

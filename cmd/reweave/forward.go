@@ -47,7 +47,8 @@ func (f *sourceFlags) run(ctx context.Context, target string, use func(context.C
 		return err
 	}
 	log, complaint := slog.Default(), rate.Sometimes{Interval: 10 * time.Second}
-	cluster, err := client.New(credential, client.Options{Servers: f.Server, Patience: math.MaxInt64 / 2, OnRetry: func(err error) {
+	withLabels := target != "network-server" // whose frames have no place for them
+	cluster, err := client.New(credential, client.Options{Servers: f.Server, Patience: math.MaxInt64 / 2, WithLabels: withLabels, OnRetry: func(err error) {
 		complaint.Do(func() { log.Warn("cannot use a node; trying again", "error", err) })
 	}})
 	if err != nil {

@@ -26,7 +26,7 @@ type metersCmd struct {
 	Import metersImportCmd `cmd:"" help:"Add or re-key the meters in a CSV or JSON file."`
 	Add    metersPutCmd    `cmd:"" help:"Add one meter, with the keys in REWEAVE_NWK_S_KEY and REWEAVE_APP_S_KEY."`
 	Rekey  metersRekeyCmd  `cmd:"" help:"Give a known meter its new address, and the keys in REWEAVE_NWK_S_KEY and REWEAVE_APP_S_KEY."`
-	Set    metersSetCmd    `cmd:"" help:"Change the settings or the external ids of known meters, without their keys."`
+	Set    metersSetCmd    `cmd:"" help:"Change the settings, the external ids or the tags of known meters, without their keys."`
 	Remove metersRemoveCmd `cmd:"" help:"End every session of some meters."`
 	Erase  metersEraseCmd  `cmd:"" help:"Remove some meters, and erase their readings and reports. This cannot be undone."`
 	Show   metersShowCmd   `cmd:"" help:"List a meter's sessions, without their keys."`
@@ -129,6 +129,7 @@ type metersPutCmd struct {
 	Pending bool `help:"The network server has yet to see this session used, so accept it beside the current one."`
 	appKeyFlag
 	externalIDFlag
+	tagFlag
 	profileFlags
 }
 
@@ -152,7 +153,7 @@ func (c *metersPutCmd) put(ctx context.Context, mustExist bool) error {
 		return err
 	}
 	defaults := c.defaults()
-	defaults.NoAppSKey, defaults.AppSKeySince = c.NoAppSKey, c.since()
+	defaults.NoAppSKey, defaults.AppSKeySince, defaults.Tags = c.NoAppSKey, c.since(), c.tags()
 	sessions, err := meterlist.Device{EUI: c.DevEUI, ExternalID: c.ExternalID, Current: meterlist.Session{Addr: c.DevAddr, NwkSKey: nwkSKey, AppSKey: appSKey}}.Sessions(defaults)
 	if err != nil {
 		return err

@@ -37,6 +37,7 @@ type metersImportCmd struct {
 	oldKeyFlags
 	appKeyFlag
 	idColumnFlag
+	tagFlag
 	ruleFlags
 }
 
@@ -62,7 +63,7 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) (err er
 		return err
 	}
 	defaults.NewMeters, defaults.Handover, defaults.Reopen, defaults.IDColumn, defaults.NoAppSKey = c.NewMeters, c.Handover, c.Reopen, c.IDColumn, c.NoAppSKey
-	defaults.AppSKeySince = c.since()
+	defaults.AppSKeySince, defaults.TagColumns, defaults.Tags = c.since(), c.TagColumn, c.tags()
 	list, second, err := checkList(ctx, admin, c.File, defaults)
 	if err != nil {
 		return fmt.Errorf("nothing was imported from %s: %w", c.File.Name(), err)

@@ -24,7 +24,27 @@ type externalIDFlag struct {
 }
 
 type idColumnFlag struct {
-	IDColumn string `name:"id-column" placeholder:"NAME" help:"The column or field that has the external ids, such as serial_number. The default is external_id."`
+	IDColumn  string   `name:"id-column" placeholder:"NAME" help:"The column or field that has the external ids, such as serial_number. The default is external_id."`
+	TagColumn []string `sep:"none" placeholder:"NAME" help:"A column or field that gives each meter a tag of that name, such as district. Repeat it for up to 8."`
+}
+
+type tagFlag struct {
+	Tag []tag `sep:"none" placeholder:"NAME=VALUE" help:"A tag for every meter of this command, such as wave=3. NAME=none takes one away, and a meter keeps its others."`
+}
+
+type tag struct{ *api.Tag }
+
+// UnmarshalText is called by kong.
+func (t *tag) UnmarshalText(text []byte) (err error) {
+	t.Tag, err = meterlist.ParseTag(string(text))
+	return err
+}
+
+func (f tagFlag) tags() (tags []*api.Tag) {
+	for _, t := range f.Tag {
+		tags = append(tags, t.Tag)
+	}
+	return tags
 }
 
 type metersSetCmd struct {
@@ -34,6 +54,7 @@ type metersSetCmd struct {
 	SkipBadRows bool          `help:"With --list, take the good rows of a file that has bad ones."`
 	externalIDFlag
 	idColumnFlag
+	tagFlag
 	ruleFlags
 }
 
@@ -53,16 +74,16 @@ func (c *metersSetCmd) Run(ctx context.Context) error {
 		return errors.New("name some meters, or else give --list")
 	case c.ExternalID != "" && len(c.Meters) != 1:
 		return errors.New("--external-id is for one meter: for more, give a --list with the column external_id")
-	case c.List == nil && c.IDColumn != "":
-		return errors.New("--id-column needs --list")
-	case c.List == nil && c.ExternalID == "" && c.ruleFlags == ruleFlags{}:
+	case c.List == nil && (c.IDColumn != "" || c.TagColumn != nil):
+		return errors.New("--id-column and --tag-column need --list")
+	case c.List == nil && c.ExternalID == "" && c.Tag == nil && c.ruleFlags == ruleFlags{}:
 		return errors.New("give a setting, such as --interval 15m")
 	}
 	defaults, err := c.ruled()
 	if err != nil {
 		return err
 	}
-	defaults.SettingsOnly, defaults.IDColumn = true, c.IDColumn
+	defaults.SettingsOnly, defaults.IDColumn, defaults.TagColumns, defaults.Tags = true, c.IDColumn, c.TagColumn, c.tags()
 	return c.with(func(admin *client.Client) error {
 		if c.List == nil {
 			meters, err := c.named(ctx, admin, defaults)
@@ -75,7 +96,7 @@ func (c *metersSetCmd) Run(ctx context.Context) error {
 		if err == nil {
 			nameProblems(list)
 			err = cmp.Or(refuseBadRows(list, c.SkipBadRows),
-				refuse(!list.HasSettings && c.ruleFlags == ruleFlags{}, "no row has a setting or an external_id, and no flag gives one. If another column has the ids, name it with --id-column"))
+				refuse(!list.HasSettings && c.Tag == nil && c.ruleFlags == ruleFlags{}, "no row has a setting or an external_id, and no flag gives one. If another column has the ids, name it with --id-column, and any with tags with --tag-column"))
 		}
 		if err == nil && !list.HasSettings {
 			err = c.checkRuled(list.NoRule, list.Good)
@@ -113,7 +134,7 @@ func (c *metersSetCmd) named(ctx context.Context, admin *client.Client, defaults
 
 // checkRuled refuses a command whose only settings are rules, if some of its meters would get none.
 func (c *metersSetCmd) checkRuled(noRule, all int) error {
-	if noRule == 0 || c.ExternalID != "" || c.profileFlags != (profileFlags{}) {
+	if noRule == 0 || c.ExternalID != "" || c.Tag != nil || c.profileFlags != (profileFlags{}) {
 		return nil
 	}
 	return fmt.Errorf("%s has no rule for the type of %d of %s: leave those out, or give them a --type", c.Rules, noRule, english.Plural(all, "meter", ""))

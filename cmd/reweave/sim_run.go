@@ -185,7 +185,7 @@ func (c *simRunCmd) traffic() (play.Traffic, error) {
 }
 
 func (c *simRunCmd) join(config *play.Config) (err error) {
-	cluster := &connection{cli.Access{Credential: c.Credential}}
+	cluster := &connection{Access: cli.Access{Credential: c.Credential}}
 	config.Admin, err = cluster.credential()
 	if err != nil {
 		return err

@@ -75,6 +75,7 @@ func (c *tailCmd) Run(ctx context.Context) error {
 	if c.From == "newest" || c.From == "" && c.Follow && c.Cursors == "" && c.Since.time.IsZero() {
 		options.Start = client.Newest
 	}
+	c.withLabels = true
 	return c.with(func(cluster *client.Client) error {
 		if options.Selection, err = c.selection(ctx, cluster); err != nil {
 			return err

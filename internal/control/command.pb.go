@@ -2206,7 +2206,7 @@ func (x *SettingsChange) GetBeside() *api.Meter {
 type ExternalID struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	DevEui uint64                 `protobuf:"fixed64,1,opt,name=dev_eui,json=devEui,proto3" json:"dev_eui,omitempty"`
-	// A meter's home has the id, and a bearer's shard only its cold.IDHash.
+	// A meter's home has the id, as a cold.Label with its tags, and a bearer's shard only its cold.IDHash.
 	Id   string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	Hash uint32 `protobuf:"fixed32,3,opt,name=hash,proto3" json:"hash,omitempty"`
 	// In WriteIDs.ids: the meter has had another.

@@ -1682,6 +1682,104 @@ func (x *TypesRequest) GetOrigins() []*Origin {
 	return nil
 }
 
+type LabelsRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	DevEuis []uint64               `protobuf:"fixed64,1,rep,packed,name=dev_euis,json=devEuis,proto3" json:"dev_euis,omitempty"`
+	// A replica that is out of touch with its leader may answer too.
+	EvenIfBehind  bool `protobuf:"varint,2,opt,name=even_if_behind,json=evenIfBehind,proto3" json:"even_if_behind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LabelsRequest) Reset() {
+	*x = LabelsRequest{}
+	mi := &file_peer_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LabelsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LabelsRequest) ProtoMessage() {}
+
+func (x *LabelsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LabelsRequest.ProtoReflect.Descriptor instead.
+func (*LabelsRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *LabelsRequest) GetDevEuis() []uint64 {
+	if x != nil {
+		return x.DevEuis
+	}
+	return nil
+}
+
+func (x *LabelsRequest) GetEvenIfBehind() bool {
+	if x != nil {
+		return x.EvenIfBehind
+	}
+	return false
+}
+
+type StoredLabels struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A cold.Label for each meter.
+	Labels        []string `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredLabels) Reset() {
+	*x = StoredLabels{}
+	mi := &file_peer_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredLabels) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredLabels) ProtoMessage() {}
+
+func (x *StoredLabels) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredLabels.ProtoReflect.Descriptor instead.
+func (*StoredLabels) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *StoredLabels) GetLabels() []string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
 // Origin names a session as a reading does.
 type Origin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1694,7 +1792,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1804,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1817,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Origin) GetDevEui() uint64 {
@@ -1753,7 +1851,7 @@ type Types struct {
 
 func (x *Types) Reset() {
 	*x = Types{}
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1863,7 @@ func (x *Types) String() string {
 func (*Types) ProtoMessage() {}
 
 func (x *Types) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1876,7 @@ func (x *Types) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Types.ProtoReflect.Descriptor instead.
 func (*Types) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{24}
+	return file_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Types) GetTypes() []string {
@@ -1798,7 +1896,7 @@ type RelayStatusRequest struct {
 
 func (x *RelayStatusRequest) Reset() {
 	*x = RelayStatusRequest{}
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1908,7 @@ func (x *RelayStatusRequest) String() string {
 func (*RelayStatusRequest) ProtoMessage() {}
 
 func (x *RelayStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1921,7 @@ func (x *RelayStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayStatusRequest.ProtoReflect.Descriptor instead.
 func (*RelayStatusRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{25}
+	return file_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RelayStatusRequest) GetNode() uint32 {
@@ -1992,7 +2090,12 @@ const file_peer_proto_rawDesc = "" +
 	"\x05epoch\x18\x06 \x01(\rR\x05epoch\"Z\n" +
 	"\fTypesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x124\n" +
-	"\aorigins\x18\x02 \x03(\v2\x1a.reweave.control.v1.OriginR\aorigins\"V\n" +
+	"\aorigins\x18\x02 \x03(\v2\x1a.reweave.control.v1.OriginR\aorigins\"P\n" +
+	"\rLabelsRequest\x12\x19\n" +
+	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\x12$\n" +
+	"\x0eeven_if_behind\x18\x02 \x01(\bR\fevenIfBehind\"&\n" +
+	"\fStoredLabels\x12\x16\n" +
+	"\x06labels\x18\x01 \x03(\tR\x06labels\"V\n" +
 	"\x06Origin\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12\x19\n" +
@@ -2001,7 +2104,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05types\x18\x01 \x03(\tR\x05types\"]\n" +
 	"\x12RelayStatusRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x123\n" +
-	"\arequest\x18\x02 \x01(\v2\x19.reweave.v1.StatusRequestR\arequest2\x91\x0e\n" +
+	"\arequest\x18\x02 \x01(\v2\x19.reweave.v1.StatusRequestR\arequest2\xe4\x0e\n" +
 	"\x04Peer\x12C\n" +
 	"\vGetTopology\x12\x1e.reweave.v1.GetTopologyRequest\x1a\x14.reweave.v1.Topology\x12>\n" +
 	"\tGetStatus\x12\x19.reweave.v1.StatusRequest\x1a\x16.reweave.v1.NodeStatus\x12M\n" +
@@ -2009,7 +2112,9 @@ const file_peer_proto_rawDesc = "" +
 	"\x05Trace\x12 .reweave.control.v1.TraceRequest\x1a\x17.reweave.v1.Explanation\x12M\n" +
 	"\rSearchHistory\x12\".reweave.control.v1.HistoryRequest\x1a\x18.reweave.v1.MeterHistory\x12K\n" +
 	"\fDecryptAgain\x12\".reweave.v1.CorrectReadingsRequest\x1a\x17.reweave.v1.Corrections\x12G\n" +
-	"\bGetTypes\x12 .reweave.control.v1.TypesRequest\x1a\x19.reweave.control.v1.Types\x12D\n" +
+	"\bGetTypes\x12 .reweave.control.v1.TypesRequest\x1a\x19.reweave.control.v1.Types\x12Q\n" +
+	"\n" +
+	"ReadLabels\x12!.reweave.control.v1.LabelsRequest\x1a .reweave.control.v1.StoredLabels\x12D\n" +
 	"\fListSessions\x12\x1d.reweave.v1.ListMetersRequest\x1a\x15.reweave.v1.MeterPage\x12=\n" +
 	"\bListKept\x12\x1b.reweave.v1.ListKeptRequest\x1a\x14.reweave.v1.KeptPage\x12R\n" +
 	"\x10GetShardAccounts\x12(.reweave.control.v1.ShardAccountsRequest\x1a\x14.reweave.v1.Accounts\x12L\n" +
@@ -2040,7 +2145,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_peer_proto_goTypes = []any{
 	(*Replica)(nil),                     // 0: reweave.control.v1.Replica
 	(*BlocksRequest)(nil),               // 1: reweave.control.v1.BlocksRequest
@@ -2065,105 +2170,109 @@ var file_peer_proto_goTypes = []any{
 	(*Resolution)(nil),                  // 20: reweave.control.v1.Resolution
 	(*Stray)(nil),                       // 21: reweave.control.v1.Stray
 	(*TypesRequest)(nil),                // 22: reweave.control.v1.TypesRequest
-	(*Origin)(nil),                      // 23: reweave.control.v1.Origin
-	(*Types)(nil),                       // 24: reweave.control.v1.Types
-	(*RelayStatusRequest)(nil),          // 25: reweave.control.v1.RelayStatusRequest
-	nil,                                 // 26: reweave.control.v1.DayList.AsOfUnixMsEntry
-	(*api.SessionInfo)(nil),             // 27: reweave.v1.SessionInfo
-	(*api.Reading)(nil),                 // 28: reweave.v1.Reading
-	(*api.MeterHistoryRequest)(nil),     // 29: reweave.v1.MeterHistoryRequest
-	(*api.Accounts)(nil),                // 30: reweave.v1.Accounts
-	(*api.Relief)(nil),                  // 31: reweave.v1.Relief
-	(*api.StatusRequest)(nil),           // 32: reweave.v1.StatusRequest
-	(*api.GetTopologyRequest)(nil),      // 33: reweave.v1.GetTopologyRequest
-	(*api.CorrectReadingsRequest)(nil),  // 34: reweave.v1.CorrectReadingsRequest
-	(*api.ListMetersRequest)(nil),       // 35: reweave.v1.ListMetersRequest
-	(*api.ListKeptRequest)(nil),         // 36: reweave.v1.ListKeptRequest
-	(*api.Topology)(nil),                // 37: reweave.v1.Topology
-	(*api.AcceptLossRequest)(nil),       // 38: reweave.v1.AcceptLossRequest
-	(*api.VouchRequest)(nil),            // 39: reweave.v1.VouchRequest
-	(*api.DiscardSetAsideRequest)(nil),  // 40: reweave.v1.DiscardSetAsideRequest
-	(*api.GetTicketRequest)(nil),        // 41: reweave.v1.GetTicketRequest
-	(*UnexplainedQuery)(nil),            // 42: reweave.control.v1.UnexplainedQuery
-	(*SearchAgainRequest)(nil),          // 43: reweave.control.v1.SearchAgainRequest
-	(*api.NodeStatus)(nil),              // 44: reweave.v1.NodeStatus
-	(*api.Explanation)(nil),             // 45: reweave.v1.Explanation
-	(*api.MeterHistory)(nil),            // 46: reweave.v1.MeterHistory
-	(*api.Corrections)(nil),             // 47: reweave.v1.Corrections
-	(*api.MeterPage)(nil),               // 48: reweave.v1.MeterPage
-	(*api.KeptPage)(nil),                // 49: reweave.v1.KeptPage
-	(*api.AcceptLossResponse)(nil),      // 50: reweave.v1.AcceptLossResponse
-	(*api.VouchResponse)(nil),           // 51: reweave.v1.VouchResponse
-	(*api.DiscardSetAsideResponse)(nil), // 52: reweave.v1.DiscardSetAsideResponse
-	(*Ticket)(nil),                      // 53: reweave.control.v1.Ticket
-	(*UnexplainedPage)(nil),             // 54: reweave.control.v1.UnexplainedPage
-	(*SearchAgainReply)(nil),            // 55: reweave.control.v1.SearchAgainReply
+	(*LabelsRequest)(nil),               // 23: reweave.control.v1.LabelsRequest
+	(*StoredLabels)(nil),                // 24: reweave.control.v1.StoredLabels
+	(*Origin)(nil),                      // 25: reweave.control.v1.Origin
+	(*Types)(nil),                       // 26: reweave.control.v1.Types
+	(*RelayStatusRequest)(nil),          // 27: reweave.control.v1.RelayStatusRequest
+	nil,                                 // 28: reweave.control.v1.DayList.AsOfUnixMsEntry
+	(*api.SessionInfo)(nil),             // 29: reweave.v1.SessionInfo
+	(*api.Reading)(nil),                 // 30: reweave.v1.Reading
+	(*api.MeterHistoryRequest)(nil),     // 31: reweave.v1.MeterHistoryRequest
+	(*api.Accounts)(nil),                // 32: reweave.v1.Accounts
+	(*api.Relief)(nil),                  // 33: reweave.v1.Relief
+	(*api.StatusRequest)(nil),           // 34: reweave.v1.StatusRequest
+	(*api.GetTopologyRequest)(nil),      // 35: reweave.v1.GetTopologyRequest
+	(*api.CorrectReadingsRequest)(nil),  // 36: reweave.v1.CorrectReadingsRequest
+	(*api.ListMetersRequest)(nil),       // 37: reweave.v1.ListMetersRequest
+	(*api.ListKeptRequest)(nil),         // 38: reweave.v1.ListKeptRequest
+	(*api.Topology)(nil),                // 39: reweave.v1.Topology
+	(*api.AcceptLossRequest)(nil),       // 40: reweave.v1.AcceptLossRequest
+	(*api.VouchRequest)(nil),            // 41: reweave.v1.VouchRequest
+	(*api.DiscardSetAsideRequest)(nil),  // 42: reweave.v1.DiscardSetAsideRequest
+	(*api.GetTicketRequest)(nil),        // 43: reweave.v1.GetTicketRequest
+	(*UnexplainedQuery)(nil),            // 44: reweave.control.v1.UnexplainedQuery
+	(*SearchAgainRequest)(nil),          // 45: reweave.control.v1.SearchAgainRequest
+	(*api.NodeStatus)(nil),              // 46: reweave.v1.NodeStatus
+	(*api.Explanation)(nil),             // 47: reweave.v1.Explanation
+	(*api.MeterHistory)(nil),            // 48: reweave.v1.MeterHistory
+	(*api.Corrections)(nil),             // 49: reweave.v1.Corrections
+	(*api.MeterPage)(nil),               // 50: reweave.v1.MeterPage
+	(*api.KeptPage)(nil),                // 51: reweave.v1.KeptPage
+	(*api.AcceptLossResponse)(nil),      // 52: reweave.v1.AcceptLossResponse
+	(*api.VouchResponse)(nil),           // 53: reweave.v1.VouchResponse
+	(*api.DiscardSetAsideResponse)(nil), // 54: reweave.v1.DiscardSetAsideResponse
+	(*Ticket)(nil),                      // 55: reweave.control.v1.Ticket
+	(*UnexplainedPage)(nil),             // 56: reweave.control.v1.UnexplainedPage
+	(*SearchAgainReply)(nil),            // 57: reweave.control.v1.SearchAgainReply
 }
 var file_peer_proto_depIdxs = []int32{
 	0,  // 0: reweave.control.v1.BlocksRequest.replica:type_name -> reweave.control.v1.Replica
 	0,  // 1: reweave.control.v1.TombstonesRequest.replica:type_name -> reweave.control.v1.Replica
-	27, // 2: reweave.control.v1.TraceRequest.session:type_name -> reweave.v1.SessionInfo
-	28, // 3: reweave.control.v1.TraceRequest.neighbours:type_name -> reweave.v1.Reading
-	29, // 4: reweave.control.v1.HistoryRequest.of:type_name -> reweave.v1.MeterHistoryRequest
-	26, // 5: reweave.control.v1.DayList.as_of_unix_ms:type_name -> reweave.control.v1.DayList.AsOfUnixMsEntry
-	30, // 6: reweave.control.v1.Day.accounts:type_name -> reweave.v1.Accounts
+	29, // 2: reweave.control.v1.TraceRequest.session:type_name -> reweave.v1.SessionInfo
+	30, // 3: reweave.control.v1.TraceRequest.neighbours:type_name -> reweave.v1.Reading
+	31, // 4: reweave.control.v1.HistoryRequest.of:type_name -> reweave.v1.MeterHistoryRequest
+	28, // 5: reweave.control.v1.DayList.as_of_unix_ms:type_name -> reweave.control.v1.DayList.AsOfUnixMsEntry
+	32, // 6: reweave.control.v1.Day.accounts:type_name -> reweave.v1.Accounts
 	17, // 7: reweave.control.v1.Beacon.leads:type_name -> reweave.control.v1.Lead
-	31, // 8: reweave.control.v1.Beacon.relief:type_name -> reweave.v1.Relief
+	33, // 8: reweave.control.v1.Beacon.relief:type_name -> reweave.v1.Relief
 	16, // 9: reweave.control.v1.Beacon.hears_relieved:type_name -> reweave.control.v1.HeardRelief
-	31, // 10: reweave.control.v1.HeardRelief.relief:type_name -> reweave.v1.Relief
+	33, // 10: reweave.control.v1.HeardRelief.relief:type_name -> reweave.v1.Relief
 	19, // 11: reweave.control.v1.Candidates.candidates:type_name -> reweave.control.v1.Candidate
-	23, // 12: reweave.control.v1.TypesRequest.origins:type_name -> reweave.control.v1.Origin
-	32, // 13: reweave.control.v1.RelayStatusRequest.request:type_name -> reweave.v1.StatusRequest
-	33, // 14: reweave.control.v1.Peer.GetTopology:input_type -> reweave.v1.GetTopologyRequest
-	32, // 15: reweave.control.v1.Peer.GetStatus:input_type -> reweave.v1.StatusRequest
-	25, // 16: reweave.control.v1.Peer.RelayStatus:input_type -> reweave.control.v1.RelayStatusRequest
+	25, // 12: reweave.control.v1.TypesRequest.origins:type_name -> reweave.control.v1.Origin
+	34, // 13: reweave.control.v1.RelayStatusRequest.request:type_name -> reweave.v1.StatusRequest
+	35, // 14: reweave.control.v1.Peer.GetTopology:input_type -> reweave.v1.GetTopologyRequest
+	34, // 15: reweave.control.v1.Peer.GetStatus:input_type -> reweave.v1.StatusRequest
+	27, // 16: reweave.control.v1.Peer.RelayStatus:input_type -> reweave.control.v1.RelayStatusRequest
 	8,  // 17: reweave.control.v1.Peer.Trace:input_type -> reweave.control.v1.TraceRequest
 	9,  // 18: reweave.control.v1.Peer.SearchHistory:input_type -> reweave.control.v1.HistoryRequest
-	34, // 19: reweave.control.v1.Peer.DecryptAgain:input_type -> reweave.v1.CorrectReadingsRequest
+	36, // 19: reweave.control.v1.Peer.DecryptAgain:input_type -> reweave.v1.CorrectReadingsRequest
 	22, // 20: reweave.control.v1.Peer.GetTypes:input_type -> reweave.control.v1.TypesRequest
-	35, // 21: reweave.control.v1.Peer.ListSessions:input_type -> reweave.v1.ListMetersRequest
-	36, // 22: reweave.control.v1.Peer.ListKept:input_type -> reweave.v1.ListKeptRequest
-	10, // 23: reweave.control.v1.Peer.GetShardAccounts:input_type -> reweave.control.v1.ShardAccountsRequest
-	11, // 24: reweave.control.v1.Peer.ListDays:input_type -> reweave.control.v1.ListDaysRequest
-	13, // 25: reweave.control.v1.Peer.GetDay:input_type -> reweave.control.v1.DayRequest
-	37, // 26: reweave.control.v1.Peer.EnterHistory:input_type -> reweave.v1.Topology
-	38, // 27: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
-	39, // 28: reweave.control.v1.Peer.Vouch:input_type -> reweave.v1.VouchRequest
-	40, // 29: reweave.control.v1.Peer.DiscardSetAside:input_type -> reweave.v1.DiscardSetAsideRequest
-	41, // 30: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
-	41, // 31: reweave.control.v1.Peer.GetClocks:input_type -> reweave.v1.GetTicketRequest
-	5,  // 32: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
-	1,  // 33: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
-	42, // 34: reweave.control.v1.Peer.FindUnexplained:input_type -> reweave.control.v1.UnexplainedQuery
-	43, // 35: reweave.control.v1.Peer.SearchAgain:input_type -> reweave.control.v1.SearchAgainRequest
-	0,  // 36: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
-	2,  // 37: reweave.control.v1.Peer.GetTombstones:input_type -> reweave.control.v1.TombstonesRequest
-	37, // 38: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
-	44, // 39: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
-	44, // 40: reweave.control.v1.Peer.RelayStatus:output_type -> reweave.v1.NodeStatus
-	45, // 41: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
-	46, // 42: reweave.control.v1.Peer.SearchHistory:output_type -> reweave.v1.MeterHistory
-	47, // 43: reweave.control.v1.Peer.DecryptAgain:output_type -> reweave.v1.Corrections
-	24, // 44: reweave.control.v1.Peer.GetTypes:output_type -> reweave.control.v1.Types
-	48, // 45: reweave.control.v1.Peer.ListSessions:output_type -> reweave.v1.MeterPage
-	49, // 46: reweave.control.v1.Peer.ListKept:output_type -> reweave.v1.KeptPage
-	30, // 47: reweave.control.v1.Peer.GetShardAccounts:output_type -> reweave.v1.Accounts
-	12, // 48: reweave.control.v1.Peer.ListDays:output_type -> reweave.control.v1.DayList
-	14, // 49: reweave.control.v1.Peer.GetDay:output_type -> reweave.control.v1.Day
-	50, // 50: reweave.control.v1.Peer.EnterHistory:output_type -> reweave.v1.AcceptLossResponse
-	50, // 51: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
-	51, // 52: reweave.control.v1.Peer.Vouch:output_type -> reweave.v1.VouchResponse
-	52, // 53: reweave.control.v1.Peer.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
-	7,  // 54: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
-	53, // 55: reweave.control.v1.Peer.GetClocks:output_type -> reweave.control.v1.Ticket
-	6,  // 56: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
-	3,  // 57: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
-	54, // 58: reweave.control.v1.Peer.FindUnexplained:output_type -> reweave.control.v1.UnexplainedPage
-	55, // 59: reweave.control.v1.Peer.SearchAgain:output_type -> reweave.control.v1.SearchAgainReply
-	4,  // 60: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
-	3,  // 61: reweave.control.v1.Peer.GetTombstones:output_type -> reweave.control.v1.Blocks
-	38, // [38:62] is the sub-list for method output_type
-	14, // [14:38] is the sub-list for method input_type
+	23, // 21: reweave.control.v1.Peer.ReadLabels:input_type -> reweave.control.v1.LabelsRequest
+	37, // 22: reweave.control.v1.Peer.ListSessions:input_type -> reweave.v1.ListMetersRequest
+	38, // 23: reweave.control.v1.Peer.ListKept:input_type -> reweave.v1.ListKeptRequest
+	10, // 24: reweave.control.v1.Peer.GetShardAccounts:input_type -> reweave.control.v1.ShardAccountsRequest
+	11, // 25: reweave.control.v1.Peer.ListDays:input_type -> reweave.control.v1.ListDaysRequest
+	13, // 26: reweave.control.v1.Peer.GetDay:input_type -> reweave.control.v1.DayRequest
+	39, // 27: reweave.control.v1.Peer.EnterHistory:input_type -> reweave.v1.Topology
+	40, // 28: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
+	41, // 29: reweave.control.v1.Peer.Vouch:input_type -> reweave.v1.VouchRequest
+	42, // 30: reweave.control.v1.Peer.DiscardSetAside:input_type -> reweave.v1.DiscardSetAsideRequest
+	43, // 31: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
+	43, // 32: reweave.control.v1.Peer.GetClocks:input_type -> reweave.v1.GetTicketRequest
+	5,  // 33: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
+	1,  // 34: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
+	44, // 35: reweave.control.v1.Peer.FindUnexplained:input_type -> reweave.control.v1.UnexplainedQuery
+	45, // 36: reweave.control.v1.Peer.SearchAgain:input_type -> reweave.control.v1.SearchAgainRequest
+	0,  // 37: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
+	2,  // 38: reweave.control.v1.Peer.GetTombstones:input_type -> reweave.control.v1.TombstonesRequest
+	39, // 39: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
+	46, // 40: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
+	46, // 41: reweave.control.v1.Peer.RelayStatus:output_type -> reweave.v1.NodeStatus
+	47, // 42: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
+	48, // 43: reweave.control.v1.Peer.SearchHistory:output_type -> reweave.v1.MeterHistory
+	49, // 44: reweave.control.v1.Peer.DecryptAgain:output_type -> reweave.v1.Corrections
+	26, // 45: reweave.control.v1.Peer.GetTypes:output_type -> reweave.control.v1.Types
+	24, // 46: reweave.control.v1.Peer.ReadLabels:output_type -> reweave.control.v1.StoredLabels
+	50, // 47: reweave.control.v1.Peer.ListSessions:output_type -> reweave.v1.MeterPage
+	51, // 48: reweave.control.v1.Peer.ListKept:output_type -> reweave.v1.KeptPage
+	32, // 49: reweave.control.v1.Peer.GetShardAccounts:output_type -> reweave.v1.Accounts
+	12, // 50: reweave.control.v1.Peer.ListDays:output_type -> reweave.control.v1.DayList
+	14, // 51: reweave.control.v1.Peer.GetDay:output_type -> reweave.control.v1.Day
+	52, // 52: reweave.control.v1.Peer.EnterHistory:output_type -> reweave.v1.AcceptLossResponse
+	52, // 53: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
+	53, // 54: reweave.control.v1.Peer.Vouch:output_type -> reweave.v1.VouchResponse
+	54, // 55: reweave.control.v1.Peer.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
+	7,  // 56: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
+	55, // 57: reweave.control.v1.Peer.GetClocks:output_type -> reweave.control.v1.Ticket
+	6,  // 58: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
+	3,  // 59: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
+	56, // 60: reweave.control.v1.Peer.FindUnexplained:output_type -> reweave.control.v1.UnexplainedPage
+	57, // 61: reweave.control.v1.Peer.SearchAgain:output_type -> reweave.control.v1.SearchAgainReply
+	4,  // 62: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
+	3,  // 63: reweave.control.v1.Peer.GetTombstones:output_type -> reweave.control.v1.Blocks
+	39, // [39:64] is the sub-list for method output_type
+	14, // [14:39] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -2183,7 +2292,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

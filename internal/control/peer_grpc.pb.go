@@ -27,6 +27,7 @@ const (
 	Peer_SearchHistory_FullMethodName    = "/reweave.control.v1.Peer/SearchHistory"
 	Peer_DecryptAgain_FullMethodName     = "/reweave.control.v1.Peer/DecryptAgain"
 	Peer_GetTypes_FullMethodName         = "/reweave.control.v1.Peer/GetTypes"
+	Peer_ReadLabels_FullMethodName       = "/reweave.control.v1.Peer/ReadLabels"
 	Peer_ListSessions_FullMethodName     = "/reweave.control.v1.Peer/ListSessions"
 	Peer_ListKept_FullMethodName         = "/reweave.control.v1.Peer/ListKept"
 	Peer_GetShardAccounts_FullMethodName = "/reweave.control.v1.Peer/GetShardAccounts"
@@ -61,6 +62,8 @@ type PeerClient interface {
 	DecryptAgain(ctx context.Context, in *api.CorrectReadingsRequest, opts ...grpc.CallOption) (*api.Corrections, error)
 	// GetTypes fails with UNAVAILABLE in a sealed shard.
 	GetTypes(ctx context.Context, in *TypesRequest, opts ...grpc.CallOption) (*Types, error)
+	// ReadLabels fails with UNAVAILABLE unless the node has a replica of each meter's home.
+	ReadLabels(ctx context.Context, in *LabelsRequest, opts ...grpc.CallOption) (*StoredLabels, error)
 	ListSessions(ctx context.Context, in *api.ListMetersRequest, opts ...grpc.CallOption) (*api.MeterPage, error)
 	ListKept(ctx context.Context, in *api.ListKeptRequest, opts ...grpc.CallOption) (*api.KeptPage, error)
 	GetShardAccounts(ctx context.Context, in *ShardAccountsRequest, opts ...grpc.CallOption) (*api.Accounts, error)
@@ -159,6 +162,16 @@ func (c *peerClient) GetTypes(ctx context.Context, in *TypesRequest, opts ...grp
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Types)
 	err := c.cc.Invoke(ctx, Peer_GetTypes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) ReadLabels(ctx context.Context, in *LabelsRequest, opts ...grpc.CallOption) (*StoredLabels, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StoredLabels)
+	err := c.cc.Invoke(ctx, Peer_ReadLabels_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -350,6 +363,8 @@ type PeerServer interface {
 	DecryptAgain(context.Context, *api.CorrectReadingsRequest) (*api.Corrections, error)
 	// GetTypes fails with UNAVAILABLE in a sealed shard.
 	GetTypes(context.Context, *TypesRequest) (*Types, error)
+	// ReadLabels fails with UNAVAILABLE unless the node has a replica of each meter's home.
+	ReadLabels(context.Context, *LabelsRequest) (*StoredLabels, error)
 	ListSessions(context.Context, *api.ListMetersRequest) (*api.MeterPage, error)
 	ListKept(context.Context, *api.ListKeptRequest) (*api.KeptPage, error)
 	GetShardAccounts(context.Context, *ShardAccountsRequest) (*api.Accounts, error)
@@ -404,6 +419,9 @@ func (UnimplementedPeerServer) DecryptAgain(context.Context, *api.CorrectReading
 }
 func (UnimplementedPeerServer) GetTypes(context.Context, *TypesRequest) (*Types, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetTypes not implemented")
+}
+func (UnimplementedPeerServer) ReadLabels(context.Context, *LabelsRequest) (*StoredLabels, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadLabels not implemented")
 }
 func (UnimplementedPeerServer) ListSessions(context.Context, *api.ListMetersRequest) (*api.MeterPage, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSessions not implemented")
@@ -599,6 +617,24 @@ func _Peer_GetTypes_Handler(srv interface{}, ctx context.Context, dec func(inter
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(PeerServer).GetTypes(ctx, req.(*TypesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_ReadLabels_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LabelsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).ReadLabels(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_ReadLabels_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).ReadLabels(ctx, req.(*LabelsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -943,6 +979,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetTypes",
 			Handler:    _Peer_GetTypes_Handler,
+		},
+		{
+			MethodName: "ReadLabels",
+			Handler:    _Peer_ReadLabels_Handler,
 		},
 		{
 			MethodName: "ListSessions",

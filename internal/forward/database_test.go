@@ -141,9 +141,9 @@ func TestTypesKeepTheirLettersInADatabaseThatIsNotUTF8(t *testing.T) {
 	db.url += "?client_encoding=UTF8"
 	for name, want := range map[string]string{"Wärmezähler": "Wärmezähler", "水 1": `\u6c34 1`} {
 		b := batchAt(offset)
-		b.Types = []string{name}
+		b.Types, b.Readings[0].Labels = []string{name}, &api.Labels{ExternalId: name, Tags: []*api.Tag{{Name: name, Value: name}}}
 		check(commit(b))
-		if db.count("SELECT count(*) FROM reweave_readings WHERE type = $1", want) != 1 {
+		if db.count("SELECT count(*) FROM reweave_readings WHERE type = $1 AND external_id = $1 AND tags ->> $1 = $1", want) != 1 {
 			t.Errorf("no row has the type %s", want)
 		}
 		offset++

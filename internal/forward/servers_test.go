@@ -133,3 +133,12 @@ func (db *database) stored() int {
 
 // reload makes the broker read its access rules again.
 func (m *mosquitto) reload() { check(must(os.FindProcess(m.PID())).Signal(syscall.SIGHUP)) }
+
+func (db *database) texts(query string, args ...any) (texts []string) {
+	check(db.with(func(ctx context.Context, conn *pgx.Conn) (err error) {
+		rows, _ := conn.Query(ctx, query, args...) // CollectRows has the error
+		texts, err = pgx.CollectRows(rows, pgx.RowTo[string])
+		return err
+	}))
+	return texts
+}

@@ -40,6 +40,7 @@ var permitted = func() map[string][]pki.Role {
 		api.Admin_GetStatus_FullMethodName:       viewers,
 		api.Admin_GetMeter_FullMethodName:        viewers,
 		api.Admin_FindMeters_FullMethodName:      viewers,
+		api.Admin_GetLabels_FullMethodName:       viewers,
 		api.Admin_Explain_FullMethodName:         viewers,
 		api.Admin_GetMeterHistory_FullMethodName: viewers,
 		api.Admin_ListMeters_FullMethodName:      viewers,

@@ -12,6 +12,10 @@ const (
 	RetiredLengths Rule = Seventh
 	// ExactDoubts has a joined span in doubt remember its parts, and a consumer how far its holders have tried those readings.
 	ExactDoubts Rule = Seventh
+	// MeterTags lets a meter's tags follow its external id, in one record.
+	MeterTags Rule = Seventh
+	// MarkedLateCopies marks the verdict of a clean copy that takes a rescue back.
+	MarkedLateCopies Rule = Seventh
 	// EarlyFrames reads version 3 of the frame, and lets a meter be registered with it.
 	EarlyFrames Rule = Seventh
 )

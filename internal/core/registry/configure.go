@@ -22,7 +22,7 @@ func (g Registry) ConfigureMeters(ctx context.Context, r *api.PutMetersRequest) 
 	if err := g.checkVersions(ctx, r.Meters); err != nil {
 		return nil, err
 	}
-	ids, err := takeExternalIDs(r.Meters)
+	ids, err := g.takeExternalIDs(ctx, r.Meters)
 	if err != nil {
 		return nil, err
 	}
@@ -57,7 +57,7 @@ func (g Registry) ConfigureMeters(ctx context.Context, r *api.PutMetersRequest) 
 			current, pending = pending, nil
 		}
 		if !isLive(current) {
-			if response.UnknownDevEuis = append(response.UnknownDevEuis, m.DevEui); ids[m.DevEui] != "" { // a removed meter may still give its id up
+			if response.UnknownDevEuis = append(response.UnknownDevEuis, m.DevEui); ids[m.DevEui].adds() { // a removed meter may still give its id up
 				delete(ids, m.DevEui)
 			}
 			continue

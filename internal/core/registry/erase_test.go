@@ -340,7 +340,7 @@ func TestAnErasureThatCannotBeRecordedLeavesTheExternalID(t *testing.T) {
 	for _, failure := range []error{c.failure, nil} {
 		g.Erasing.BeforeIDsGo = func(func(context.Context)) error { return failure }
 		_, err := g.EraseMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}})
-		if id, _ := g.ExternalIDOf(t.Context(), 1); !errors.Is(err, failure) || id != "" != (failure != nil) {
+		if id, _ := g.LabelOf(t.Context(), 1); !errors.Is(err, failure) || id != "" != (failure != nil) {
 			t.Errorf("it gave %v, and left the id %q", err, id)
 		}
 	}

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -11,38 +12,95 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/cold"
 )
 
-// externalIDs has the ids of some meters, by EUI. The empty one stands for none.
-type externalIDs map[uint64]string
+// labelChange is what a call gives of one meter's external id and tags. The meter keeps the rest.
+type labelChange struct {
+	id   *string
+	tags []*api.Tag
+	// erases takes all away.
+	erases bool
+}
+
+// externalIDs has such changes, by EUI.
+type externalIDs map[uint64]labelChange
+
+// adds is false for a change that only takes away.
+func (c labelChange) adds() bool {
+	return c.id != nil && *c.id != "" || slices.ContainsFunc(c.tags, func(t *api.Tag) bool { return t.Value != "" })
+}
+
+func (c labelChange) applyTo(was cold.Label) (cold.Label, error) {
+	if c.erases {
+		return "", nil
+	}
+	id, tags := was.ExternalID(), was.Tags()
+	if c.id != nil {
+		id = *c.id
+	}
+	for _, given := range c.tags {
+		tags = append(slices.DeleteFunc(tags, func(t *api.Tag) bool { return t.Name == given.Name }), given)
+	}
+	if tags = slices.DeleteFunc(tags, func(t *api.Tag) bool { return t.Value == "" }); len(tags) > api.MaxTags {
+		return "", fmt.Errorf("it would have over %d tags", api.MaxTags)
+	}
+	slices.SortFunc(tags, func(a, b *api.Tag) int { return cmp.Compare(a.Name, b.Name) })
+	return cold.LabelOf(id, tags), nil
+}
 
 // mostWithOneID is more than meters that have replaced one another can explain. A shard looks at all bearers of an id for each that it adds.
 const mostWithOneID = 16
 
-// takeExternalIDs takes them out of a call's meters, since no session has one.
-func takeExternalIDs(meters []*api.Meter) (externalIDs, error) {
-	ids, bearers := externalIDs{}, map[string]int{}
+// takeExternalIDs takes them and the tags out of a call's meters, since no session has any.
+func (g Registry) takeExternalIDs(ctx context.Context, meters []*api.Meter) (externalIDs, error) {
+	ids, bearers, tagged := externalIDs{}, map[string]int{}, false
 	for _, m := range meters {
-		if m.ExternalId == nil {
+		if m.ExternalId == nil && len(m.Tags) == 0 {
 			continue
 		}
-		id := *m.ExternalId
-		if err := api.CheckExternalID(id); err != nil {
-			return nil, invalid(m, fmt.Errorf("its external id %w", err))
+		if err := checkLabels(m); err != nil {
+			return nil, invalid(m, err)
 		}
-		if _, repeated := ids[m.DevEui]; id != "" && !repeated {
+		change := ids[m.DevEui]
+		if id := m.GetExternalId(); id != "" && change.id == nil {
 			folded := api.FoldExternalID(id)
 			if bearers[folded]++; bearers[folded] > mostWithOneID {
 				return nil, invalid(m, fmt.Errorf("one call has over %d meters with its external id", mostWithOneID))
 			}
 		}
-		ids[m.DevEui], m.ExternalId = id, nil
+		if change.id = cmp.Or(m.ExternalId, change.id); len(m.Tags) > 0 {
+			change.tags, tagged = m.Tags, true
+		}
+		ids[m.DevEui], m.ExternalId, m.Tags = change, nil, nil
 	}
 	if len(ids) == 0 {
 		return nil, nil
+	} else if !tagged {
+		return ids, nil
 	}
-	return ids, nil
+	if reached, err := g.has(ctx, levels.MeterTags); err != nil || reached {
+		return ids, err
+	}
+	return nil, status.Error(codes.FailedPrecondition, "tags need the upgrade to be final; see `reweave status`")
+}
+
+func checkLabels(m *api.Meter) error {
+	if err := api.CheckExternalID(m.GetExternalId()); err != nil {
+		return fmt.Errorf("its external id %w", err)
+	}
+	if len(m.Tags) > api.MaxTags {
+		return fmt.Errorf("it has over %d tags", api.MaxTags)
+	}
+	for _, t := range m.Tags {
+		if err := api.CheckTagName(t.GetName()); err != nil {
+			return fmt.Errorf("a tag's name %w", err)
+		} else if err := api.CheckExternalID(t.Value); err != nil {
+			return fmt.Errorf("its tag %q %w", t.Name, err)
+		}
+	}
+	return nil
 }
 
 // only returns those of the meters that a call has stored.
@@ -56,14 +114,14 @@ func (ids externalIDs) only(refs []*control.SessionRef, stored storing) external
 	return kept
 }
 
-func (g Registry) readExternalIDs(ctx context.Context, euis []uint64) (externalIDs, error) {
+func (g Registry) readExternalIDs(ctx context.Context, euis []uint64) (map[uint64]cold.Label, error) {
 	homes, err := control.Scatter(ctx, g.Shards, euis, g.homeOf, func(euis []uint64) *control.Command {
 		return &control.Command{Op: &control.Command_ReadIds{ReadIds: &control.ReadIDs{DevEuis: euis}}}
 	})
-	ids := externalIDs{}
+	ids := map[uint64]cold.Label{}
 	for _, home := range homes {
 		for _, e := range home.GetExternalIds() {
-			ids[e.DevEui] = e.Id
+			ids[e.DevEui] = cold.Label(e.Id)
 		}
 	}
 	return ids, err
@@ -82,14 +140,17 @@ func (g Registry) setExternalIDs(ctx context.Context, ids externalIDs, dropped .
 	}
 	var changed, added []*control.ExternalID
 	for _, eui := range euis {
-		was, is := before[eui], ids[eui]
-		if is != was {
-			changed = append(changed, &control.ExternalID{DevEui: eui, Id: is, Replaces: was != ""})
+		label, err := ids[eui].applyTo(before[eui])
+		if err != nil {
+			return invalid(&api.Meter{DevEui: eui}, err)
+		} else if label != before[eui] {
+			changed = append(changed, &control.ExternalID{DevEui: eui, Id: string(label), Replaces: before[eui] != ""})
 		}
+		was, is := before[eui].ExternalID(), label.ExternalID()
 		if is != was && was != "" {
 			dropped = append(dropped, &control.ExternalID{DevEui: eui, Hash: uint32(cold.HashOfID(was))})
 		}
-		if is != "" {
+		if is != "" && ids[eui].id != nil {
 			added = append(added, &control.ExternalID{DevEui: eui, Hash: uint32(cold.HashOfID(is))})
 		}
 	}
@@ -131,13 +192,13 @@ func (g Registry) eraseExternalIDs(ctx context.Context, euis []uint64) error {
 	}
 	none := externalIDs{}
 	for _, eui := range euis {
-		none[eui] = ""
+		none[eui] = labelChange{erases: true}
 	}
 	return g.setExternalIDs(ctx, none, noted...)
 }
 
-// ExternalIDOf returns a meter's, or "".
-func (g Registry) ExternalIDOf(ctx context.Context, eui uint64) (string, error) {
+// LabelOf returns a meter's, or "".
+func (g Registry) LabelOf(ctx context.Context, eui uint64) (cold.Label, error) {
 	ids, err := g.readExternalIDs(ctx, []uint64{eui})
 	return ids[eui], err
 }
@@ -167,8 +228,8 @@ func (g Registry) FindMeters(ctx context.Context, r *api.FindMetersRequest) (*ap
 	}
 	ids, err := g.readExternalIDs(ctx, candidates)
 	for _, eui := range slices.Sorted(maps.Keys(ids)) {
-		if wanted[api.FoldExternalID(ids[eui])] {
-			found.Meters = append(found.Meters, &api.MeterInfo{DevEui: eui, ExternalId: ids[eui]})
+		if id := ids[eui].ExternalID(); id != "" && wanted[api.FoldExternalID(id)] {
+			found.Meters = append(found.Meters, &api.MeterInfo{DevEui: eui, ExternalId: id, Tags: ids[eui].Tags()})
 		}
 	}
 	return found, err

@@ -3,6 +3,7 @@ package registry
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +16,8 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/cold"
 )
 
@@ -40,6 +43,7 @@ func TestAMeterIsFoundByJustItsExternalIDAfterAnyHistory(t *testing.T) {
 		}
 		meter, anyID := rapid.Uint64Range(1, 4), rapid.SampledFrom(append(names, ""))
 		want, live, joins := map[uint64]string{}, map[uint64]bool{}, uint32(0)
+		tags := map[uint64]map[string]string{1: {}, 2: {}, 3: {}, 4: {}}
 		twice := func(r *rapid.T, call func() error) {
 			c.left = rapid.IntRange(0, 30).Draw(r, "commands before the failure")
 			_ = call()
@@ -70,6 +74,18 @@ func TestAMeterIsFoundByJustItsExternalIDAfterAnyHistory(t *testing.T) {
 					want[eui] = id
 				}
 			},
+			"tag": func(r *rapid.T) {
+				eui, name, value := meter.Draw(r, "meter"), rapid.SampledFrom([]string{"wave", "Bezirk ü"}).Draw(r, "tag"), rapid.SampledFrom([]string{"", "3", "a=b"}).Draw(r, "value")
+				twice(r, func() error {
+					_, err := g.ConfigureMeters(t.Context(), &api.PutMetersRequest{Meters: []*api.Meter{{DevEui: eui, Tags: []*api.Tag{{Name: name, Value: value}}}}})
+					return err
+				})
+				if value == "" {
+					delete(tags[eui], name)
+				} else if live[eui] {
+					tags[eui][name] = value
+				}
+			},
 			"remove": func(r *rapid.T) {
 				eui := meter.Draw(r, "meter")
 				twice(r, func() error {
@@ -86,10 +102,19 @@ func TestAMeterIsFoundByJustItsExternalIDAfterAnyHistory(t *testing.T) {
 					_, err := g.EraseMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{eui}})
 					return err
 				})
-				live[eui], want[eui] = false, ""
+				live[eui], want[eui], tags[eui] = false, "", map[string]string{}
 			},
 			"spill": func(*rapid.T) { c.pass(t, 8*time.Second) },
 			"": func(r *rapid.T) {
+				for eui := range tags { // as a feed's stream reads them
+					labels, err := shard.LabelsIn(c.states[g.homeOf(eui)]).Labels([]uint64{99, eui})
+					if labels == nil {
+						labels = make([]cold.Label, 2)
+					}
+					if err != nil || labels[0] != "" || labels[1].ExternalID() != want[eui] || !maps.Equal(api.TagMap(labels[1].Tags()), tags[eui]) {
+						r.Fatalf("meter %d has %q (%v), want %q and %v", eui, labels, err, want[eui], tags[eui])
+					}
+				}
 				for _, id := range names {
 					var named, noted, got, bearers []uint64
 					for eui := range uint64(5) {
@@ -262,5 +287,27 @@ func TestAMeterThatIsJoiningIsNotTakenForAnUnknownOne(t *testing.T) {
 	}
 	if _, err := set(); err != nil || sessionsOf(t, g, 1)[1].Type != "gas" {
 		t.Errorf("%v: the sessions are %v", err, sessionsOf(t, g, 1))
+	}
+}
+
+func TestTagsThatCannotBeStoredAreRefused(t *testing.T) {
+	_, g := newCluster(3)
+	set := func(tags ...*api.Tag) codes.Code {
+		_, err := put(t, g, with(joined(1, 1), &api.Meter{Tags: tags}))
+		return status.Code(err)
+	}
+	for _, bad := range []*api.Tag{{Value: "x"}, {Name: "a=b", Value: "x"}, {Name: "reweaveSession", Value: "x"}, {Name: "a", Value: "x\x00y"}, {Name: "a", Value: strings.Repeat("x", 65)}} {
+		if code := set(bad); code != codes.InvalidArgument {
+			t.Errorf("%v gave %v", bad, code)
+		}
+	}
+	for i := range api.MaxTags + 1 {
+		if code := set(&api.Tag{Name: fmt.Sprint(i), Value: "x"}); (code == codes.OK) != (i < api.MaxTags) {
+			t.Errorf("tag %d gave %v", i+1, code)
+		}
+	}
+	g.Reached = func(_ context.Context, level uint32) (bool, error) { return level < uint32(levels.MeterTags), nil }
+	if code := set(&api.Tag{Name: "0", Value: "y"}); code != codes.FailedPrecondition {
+		t.Errorf("beside nodes that would take it for a part of the id, a tag gave %v", code)
 	}
 }

@@ -68,7 +68,7 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 	if err := g.checkVersions(ctx, r.Meters); err != nil {
 		return nil, err
 	}
-	ids, err := takeExternalIDs(r.Meters)
+	ids, err := g.takeExternalIDs(ctx, r.Meters)
 	if err != nil {
 		return nil, err
 	}

@@ -41,7 +41,7 @@ type Registry struct {
 }
 
 // has reports whether the cluster has taken up a rule.
-func (g Registry) has(ctx context.Context, rule levels.Rule) (bool, error) {
+func (g Registry) has(ctx context.Context, rule levels.Rule) (bool, error) { //nolint:unparam // the rules of one level are equal
 	if g.Reached == nil {
 		return true, nil
 	}

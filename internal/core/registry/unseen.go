@@ -99,7 +99,7 @@ func vouchedSessions(atServer []*api.Meter) (vouched []*api.Meter) {
 	for _, m := range atServer {
 		if m.StoreIfUnknown && m.DisabledByUnixMs > 0 && !m.Pending && !taken[m.DevEui] {
 			m = proto.CloneOf(m)
-			m.InUse, m.UnlessRemoved, m.ExternalId, taken[m.DevEui] = true, true, nil, true
+			m.InUse, m.UnlessRemoved, m.ExternalId, m.Tags, taken[m.DevEui] = true, true, nil, nil, true
 			vouched = append(vouched, m)
 		}
 	}

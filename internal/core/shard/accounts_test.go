@@ -35,6 +35,16 @@ func (r *rig) rebuild(m meter, fcnt uint32, station uint64, day int64) {
 	r.commit()
 }
 
+// lateCleanCopies returns the counter of each verdict that is marked as one.
+func (r *rig) lateCleanCopies() (fcnts []uint32) {
+	for _, stored := range r.verdicts {
+		if _, f, _ := record.ParseVerdict(stored); record.IsLateCleanCopy(stored) {
+			fcnts = append(fcnts, f.FCnt)
+		}
+	}
+	return fcnts
+}
+
 // expectTally also checks that each way of dividing the readings adds up to the totals.
 func (r *rig) expectTally(delivered, rescued, lost int) {
 	r.t.Helper()
@@ -70,6 +80,9 @@ func TestARescueWaitsForACleanCopy(t *testing.T) {
 	r.bring(m, 1, 2, 101)
 	r.bring(m, 1, 3, 101)
 	r.expectTally(3, 1, 0)
+	if marked := r.lateCleanCopies(); !slices.Equal(marked, []uint32{0, 1}) {
+		t.Errorf("the late clean copies are of the counters %v", marked)
+	}
 	if worst := Worst(r.state); len(worst) != 1 || worst[0].Recovered != 1 {
 		t.Errorf("the worst served are %v", worst)
 	}

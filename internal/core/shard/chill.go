@@ -27,6 +27,15 @@ type chill struct{ *lifecycle }
 // Cold returns what a shard has of its cold sessions.
 func Cold(s *State) *cold.View { return &s.cold.View }
 
+// Labeller is the one part of a State that other goroutines may read.
+type Labeller interface {
+	HasLabels() bool
+	Labels(euis []uint64) ([]cold.Label, error)
+}
+
+// LabelsIn returns a shard's.
+func LabelsIn(s *State) Labeller { return s.cold }
+
 // ChillInto gives a State its archive of cold sessions, which must be as it was when the State's image was captured.
 func ChillInto(s *State, a cold.Archive) { s.cold.ArchiveInto(a) }
 

@@ -3,6 +3,7 @@ package shard
 import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/arrivals"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/counters"
@@ -42,6 +43,7 @@ type offer struct {
 	data, reports, expected []byte
 	pause                   record.Pause // that it has ended
 	came                    arrival      // which is zero if it has not waited, or is kept
+	tookRescueBack          bool
 }
 
 // newOffer returns an error if a proof names no row, or the frame has no layout.
@@ -74,7 +76,7 @@ func (d *delivery) clean(p entry.Proof, r record.Report, h *held.Copy) error {
 	f.Frame = nil
 	// deliver has told the accounts, if this is a further copy
 	d.record = f.Append(append(d.record[:0], r...))
-	d.storeVerdict(d.record, f.Reason, h)
+	d.storeVerdict(d.markedIf(o.tookRescueBack, d.record), f.Reason, h)
 	return nil
 }
 
@@ -117,7 +119,7 @@ func (d *delivery) deliver(o *offer) (record.Finding, counters.Receipt) {
 		d.appendReading(o, m, &keys)
 		d.learnKeys(o, m)
 	} else if !o.Rebuilt && (reason == api.Reason_REASON_UNSPECIFIED || reason == api.Reason_REASON_COUNTER_USED) {
-		d.heardClean(f.Session, fcnt, o.reports) // a kept frame gets no further verdict
+		o.tookRescueBack = d.heardClean(f.Session, fcnt, o.reports) // a kept frame gets no further verdict
 	}
 	if !receipt.First() && reason == api.Reason_REASON_UNSPECIFIED {
 		d.accounts.Retries.Heard(f.Session, fcnt, o.reports, !o.Rebuilt)
@@ -231,13 +233,21 @@ func (d *delivery) judge(r record.Report, f *record.Finding, h *held.Copy) {
 // appendVerdict takes a record of the verdict feed, and the place of its finding.
 func (d *delivery) appendVerdict(verdict []byte, findingAt int, h *held.Copy) {
 	reason, session, fcnt, rebuilt := record.Peek(verdict[findingAt:])
-	d.storeVerdict(verdict, reason, h)
 	if reason == api.Reason_REASON_UNSPECIFIED {
 		d.accounts.Retries.Heard(session, fcnt, verdict[:findingAt], !rebuilt)
 	}
 	if !rebuilt && (reason == api.Reason_REASON_UNSPECIFIED || reason == api.Reason_REASON_COUNTER_USED) {
-		d.heardClean(session, fcnt, verdict[:findingAt])
+		verdict = d.markedIf(d.heardClean(session, fcnt, verdict[:findingAt]), verdict)
 	}
+	d.storeVerdict(verdict, reason, h)
+}
+
+// markedIf lets consumers count rescues as the accounts do, since the reading itself has gone out as recovered.
+func (d *delivery) markedIf(tookRescueBack bool, verdict []byte) []byte {
+	if tookRescueBack && d.level.Has(levels.MarkedLateCopies) {
+		return record.AsLateCleanCopy(verdict)
+	}
+	return verdict
 }
 
 func (d *delivery) storeVerdict(verdict []byte, reason api.Reason, h *held.Copy) {
@@ -265,23 +275,24 @@ func (d *delivery) release(h *held.Copy) {
 	}
 }
 
-// heardClean notes a clean copy of a reading that has been delivered.
-func (d *delivery) heardClean(session uint64, fcnt uint32, clean record.Report) {
+// heardClean notes a clean copy of a reading that has been delivered, and reports whether that had been taken for a rescue.
+func (d *delivery) heardClean(session uint64, fcnt uint32, clean record.Report) (tookBack bool) {
 	if r, wasRescue := d.accounts.HeardClean(session, fcnt); wasRescue {
 		if r = d.sessions.Present(r); d.sessions.Holds(r, session) {
 			d.counters.TakeBackRecovery(r)
 			d.accounts.Unrescue(r, fcnt, true, clean)
 		}
-		return
+		return true
 	}
 	if !d.accounts.MayLackNote(session, fcnt, clean) {
-		return
+		return false
 	}
 	if layout := clean.Layout(d.format); layout != nil {
 		for r := range d.sessions.Find(layout.Addr(clean.Frame())) {
 			if d.sessions.Holds(r, session) {
-				d.accounts.Unrescue(r, fcnt, false, clean)
+				tookBack = d.accounts.Unrescue(r, fcnt, false, clean) || tookBack
 			}
 		}
 	}
+	return tookBack
 }

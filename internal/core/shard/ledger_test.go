@@ -92,6 +92,13 @@ func TestALateCleanCopyTakesBackAnyRescue(t *testing.T) {
 				t.Errorf("after %s, %d are rescued, want %d", between, got, want)
 			}
 		}
+		marked := 0
+		for _, one := range shards {
+			marked += len(one.lateCleanCopies())
+		}
+		if marked != 2*pastTheNotes {
+			t.Errorf("after %s, %d verdicts are marked as late clean copies, want %d", between, marked, 2*pastTheNotes)
+		}
 	}
 }
 

@@ -257,6 +257,9 @@ type reading struct {
 	TimeUncertain bool `json:"time_uncertain"`
 
 	Evidence *evidence.Record `json:"evidence"`
+
+	ExternalID *string           `json:"external_id"`
+	Tags       map[string]string `json:"tags"`
 }
 
 func (c *connection) record(shard uint32, r *api.Reading, meterType string) *kgo.Record {
@@ -267,6 +270,9 @@ func (c *connection) record(shard uint32, r *api.Reading, meterType string) *kgo
 	}
 	if len(r.AppSKeyFingerprint) > 0 {
 		value.Fingerprint = new(hex.EncodeToString(r.AppSKeyFingerprint))
+	}
+	if value.Tags = api.TagMap(r.Labels.GetTags()); r.Labels.GetExternalId() != "" {
+		value.ExternalID = &r.Labels.ExternalId
 	}
 	if meterType != "" {
 		value.Type = &meterType

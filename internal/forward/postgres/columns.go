@@ -19,9 +19,11 @@ import (
 // row is a reading, with what its batch says of it.
 type row struct {
 	*api.Reading
-	shard     uint32
-	meterType string
-	stamp     time.Time
+	shard      uint32
+	meterType  string
+	externalID string
+	tags       []byte // as JSON, or nil
+	stamp      time.Time
 }
 
 // column is one of the table of readings.
@@ -64,6 +66,8 @@ var laterColumns = []column{
 	{"time_uncertain", "boolean", "", func(r row) any { return r.TimeUncertain }},
 	{"evidence", "jsonb", "", func(r row) any { return nullUnless(r.Recovered, evidence.Of(r.Reading)) }},
 	{"no_app_s_key", "boolean", "", func(r row) any { return r.NoAppSKey }},
+	{"external_id", "text", "", func(r row) any { return nullUnless(r.externalID != "", r.externalID) }},
+	{"tags", "jsonb", "", func(r row) any { return nullUnless(r.tags != nil, r.tags) }},
 }
 
 func nullUnless(present bool, value any) any {

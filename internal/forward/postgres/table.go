@@ -122,7 +122,7 @@ type connection struct {
 
 	keepsStamps  bool                 // in the cursor table
 	keepsEras    bool                 // the same
-	spellings    map[string]string    // of meters' types
+	unstorable   map[rune]bool        // for each character beyond ASCII that has been tried
 	complainedAt map[string]time.Time // of a table's missing columns
 }
 
@@ -169,7 +169,7 @@ func (t *Table) Open(ctx context.Context, from forward.Source, initial forward.I
 	if err != nil {
 		return nil, nil, err
 	}
-	c := &connection{Table: t, conn: conn, cluster: from.Cluster, log: from.Log, complainedAt: map[string]time.Time{}, spellings: map[string]string{}}
+	c := &connection{Table: t, conn: conn, cluster: from.Cluster, log: from.Log, complainedAt: map[string]time.Time{}, unstorable: map[rune]bool{}}
 	c.takesOver = from.TakesOver()
 	var cursors client.Cursors
 	if err = t.findClosed(ctx, conn); err == nil {
@@ -332,7 +332,7 @@ func (c *connection) Commit(ctx context.Context, read client.Cursors, batches []
 			return cmp.Or(checkNotRewound(read, stored), c.checkRestored(ctx, tx))
 		})
 	}
-	if err := c.spellTypes(ctx, batches); err != nil {
+	if err := c.tryCharacters(ctx, batches); err != nil {
 		return 0, err
 	}
 	count, err = c.place(ctx, read, batches)
@@ -406,7 +406,7 @@ func (c *connection) insert(ctx context.Context, read client.Cursors, batches []
 						crossings = append(crossings, crossing{batch.Shard, next, r.Offset, batch.History})
 					}
 					if !r.Erased {
-						rows = append(rows, row{Reading: r, shard: batch.Shard, meterType: c.spellings[batch.TypeOf(i)]})
+						rows = append(rows, c.rowOf(batch, i))
 					}
 					stored[batch.Shard], moved[batch.Shard] = r.Offset+1, r.Offset+1
 				}

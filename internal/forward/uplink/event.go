@@ -4,10 +4,10 @@ package uplink
 import (
 	"encoding/binary"
 	"encoding/hex"
-	"encoding/json"
 	"strconv"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"github.com/google/uuid"
 
 	"fernmoor.example/reweave/api"
@@ -34,6 +34,7 @@ type event struct {
 
 type deviceInfo struct {
 	ApplicationID string `json:"applicationId"`
+	DeviceName    string `json:"deviceName,omitempty"`
 	DevEUI        string `json:"devEui"`
 	Tags          tags   `json:"tags"`
 }
@@ -48,6 +49,8 @@ type tags struct {
 	// These two are for a payload that the AppSKey encrypted.
 	Ciphertext  []byte `json:"reweaveCiphertext,omitempty"`
 	Fingerprint string `json:"reweaveAppSKeyFingerprint,omitempty"`
+
+	Own map[string]string `json:",embed"` // the meter's, whose names never begin with "reweave"
 }
 
 type rxInfo struct {
@@ -55,8 +58,8 @@ type rxInfo struct {
 	GatewayTime time.Time `json:"gwTime,omitzero"`
 	RSSI        int32     `json:"rssi"`
 	SNR         float32   `json:"snr"`
-	Channel     uint32    `json:"channel,omitempty"`
-	RFChain     uint32    `json:"rfChain,omitempty"`
+	Channel     uint32    `json:"channel,omitzero"`
+	RFChain     uint32    `json:"rfChain,omitzero"`
 	Context     []byte    `json:"context"` // tmst, as ChirpStack's gateway bridge has it
 	CRCStatus   string    `json:"crcStatus"`
 }
@@ -113,8 +116,8 @@ func JSON(application string, r *api.Reading, replay bool) []byte {
 	e := event{
 		DeduplicationID: deduplicationID(r),
 		Time:            time.UnixMilli(r.TimeUnixMs).UTC(),
-		DeviceInfo: deviceInfo{application, frame.EUI64(r.DevEui).String(),
-			tags{Session: frame.EUI64(r.Session).String(), Recovered: strconv.FormatBool(r.Recovered)}},
+		DeviceInfo: deviceInfo{application, r.Labels.GetExternalId(), frame.EUI64(r.DevEui).String(),
+			tags{Session: frame.EUI64(r.Session).String(), Recovered: strconv.FormatBool(r.Recovered), Own: api.TagMap(r.Labels.GetTags())}},
 		DevAddr: frame.DevAddr(r.DevAddr).String(),
 		ADR:     r.Adr, FCnt: r.Fcnt, FPort: r.GetFport(), Confirmed: r.Confirmed,
 		Data: append([]byte{}, r.Payload...), // "" rather than null
@@ -141,7 +144,7 @@ func JSON(application string, r *api.Reading, replay bool) []byte {
 			float32(semtech.SNR(report, radio)), radio.Chan, radio.Rfch, binary.BigEndian.AppendUint32(nil, report.Tmst), crcStatus[report.Crc]})
 		e.TxInfo = txInfoOf(report)
 	}
-	payload, _ := json.Marshal(e) // fails only for a time past the year 9999
+	payload, _ := json.Marshal(&e, json.Deterministic(true)) // fails only for a time past the year 9999
 	return payload
 }
 

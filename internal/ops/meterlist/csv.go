@@ -139,7 +139,7 @@ func (t *table) isHeader(cells []string) bool {
 // repeatedBy reports whether a later header gives every column the meaning that it has.
 func (t *table) repeatedBy(names []string) bool {
 	later, err := newHeader(slices.Clone(names))
-	return err == nil && later.readIDsFrom(t.idColumn) == nil && later.at == t.at && later.kerlink == t.kerlink
+	return err == nil && later.readIDsFrom(t.idColumn) == nil && later.readTagsFrom(t.tagColumns) == nil && later.at == t.at && later.kerlink == t.kerlink
 }
 
 var keyOnALaterLine = regexp.MustCompile(`(?s)\n.*([[:xdigit:]]{2}[:\- ]?){16}`)

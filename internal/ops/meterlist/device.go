@@ -29,6 +29,9 @@ func (d Device) Sessions(defaults Defaults) ([]*api.Meter, error) {
 	if d.ShortCounter {
 		return nil, ShortCounter
 	}
+	if err := defaults.checkTags(); err != nil {
+		return nil, err
+	}
 	dev := newDevice()
 	err := fields.parse([]string{
 		devEUI: d.EUI, devAddr: d.Current.Addr, nwkSKey: d.Current.NwkSKey, appSKey: d.Current.AppSKey, lastFCnt: d.LastFCnt, nextFCnt: d.NextFCnt,

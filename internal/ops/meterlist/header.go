@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	"fernmoor.example/reweave/api"
 )
 
 // column is a meaning that a column, or a JSON field, can have.
@@ -33,7 +35,8 @@ const (
 	brand
 	model
 	externalID
-	deviceType
+	firstTag          // and one for each further name in Defaults.TagColumns
+	deviceType column = iota + api.MaxTags - 1
 	// The settings, which a rule can give.
 	profile
 	fPort
@@ -85,8 +88,9 @@ type header struct {
 	// kerlink marks the export of Kerlink's Wanesy. Its fcntUp is the last counter, its
 	// profile says whether the device moves, and its addresses lack their leading zero.
 	kerlink bool
-	// idColumn is what readIDsFrom was given.
-	idColumn string
+	// idColumn and tagColumns are what readIDsFrom and readTagsFrom were given.
+	idColumn   string
+	tagColumns []string
 }
 
 var errWhichCounter = errors.New("could be the last counter used or the next: name it last_fcnt or next_fcnt")
@@ -134,6 +138,9 @@ var fields = func() *header {
 	}}
 	for c := range h.at {
 		h.at[c] = c
+	}
+	for i := range api.MaxTags {
+		h.names[firstTag+column(i)] = "a tag"
 	}
 	return h
 }()

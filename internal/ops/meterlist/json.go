@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -44,6 +45,7 @@ type field struct {
 	column   column
 	isColumn bool
 	part     part
+	tag      column // that it also fills, or 0
 }
 
 // in returns the column that a field fills in a part.
@@ -71,7 +73,8 @@ type jsonList struct {
 	visit func(number int, cells []string, fault error) bool
 	names map[string]field // by their spelling, since bare is slow
 
-	idField string // the bare name of the external id, if it is not the usual one
+	idField   string // the bare name of the external id, if it is not the usual one
+	tagFields []string
 
 	devices int
 	cells   [columns]string
@@ -81,10 +84,10 @@ type jsonList struct {
 var errStopped = errors.New("the visitor wants no more")
 
 // scanJSON calls visit for each device, with its cells as fields has them, until it returns false.
-func scanJSON(r io.Reader, idField string, visit func(number int, cells []string, fault error) bool) error {
+func scanJSON(r io.Reader, d *Defaults, visit func(number int, cells []string, fault error) bool) error {
 	limit := &rowLimit{Reader: r}
 	j := &jsonList{Decoder: jsontext.NewDecoder(limit, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)),
-		limit: limit, visit: visit, names: map[string]field{}, idField: bare(idField)}
+		limit: limit, visit: visit, names: map[string]field{}, idField: bare(d.IDColumn), tagFields: d.TagColumns}
 	var err error
 	for err == nil {
 		err = j.item()
@@ -166,6 +169,9 @@ func (j *jsonList) fieldOf(quoted []byte) field {
 		if j.idField != "" && (f.bare == j.idField || f.column == externalID) {
 			f.column, f.isColumn = externalID, f.bare == j.idField
 		}
+		if at := slices.IndexFunc(j.tagFields, func(name string) bool { return bare(name) == f.bare }); at >= 0 {
+			f.tag = firstTag + column(at)
+		}
 		f.part = parts[f.bare]
 		if len(j.names) < 4096 && len(quoted) < 64 {
 			j.names[string(quoted)] = f
@@ -179,6 +185,12 @@ func (j *jsonList) object(p part, outermost bool) (isList bool, err error) {
 	err = j.members(func(f field) error {
 		c, fills := f.in(p)
 		switch kind := j.PeekKind(); {
+		case f.tag != 0 && p != offered:
+			err := j.value(f.tag)
+			if fills {
+				j.cells[c] = cmp.Or(j.cells[f.tag], j.cells[c])
+			}
+			return err
 		case fills:
 			return j.value(c)
 		case kind == '[' && outermost && j.cells[devEUI] == "" && (f.bare == "enddevices" || f.bare == "devices" || f.bare == "result"):

@@ -86,7 +86,7 @@ func (l *List) scan(r io.Reader, visit func(row) bool) error {
 	dev := newDevice()
 	if isJSON(text) {
 		l.unit = "device"
-		return scanJSON(text, l.defaults.IDColumn, func(number int, cells []string, err error) bool {
+		return scanJSON(text, &l.defaults, func(number int, cells []string, err error) bool {
 			if err == nil {
 				err = fields.parse(cells, &l.defaults, dev)
 			}
@@ -101,7 +101,7 @@ func (l *List) scan(r io.Reader, visit func(row) bool) error {
 	} else if err != nil {
 		return err
 	}
-	if err = t.readIDsFrom(l.defaults.IDColumn); err == nil && !l.defaults.SettingsOnly {
+	if err = cmp.Or(t.readIDsFrom(l.defaults.IDColumn), t.readTagsFrom(l.defaults.TagColumns)); err == nil && !l.defaults.SettingsOnly {
 		err = t.needSession(&l.defaults)
 	}
 	if err != nil {
@@ -187,12 +187,13 @@ func fingerprint(m *api.Meter) uint64 {
 		profile    api.Profile
 		deviceType string
 		externalID string
+		tags       uint64
 		intervalS  uint32
 		version    uint32
 		formats    [1 + maxOtherFormats]format
 		kept       [7]bool
 	}
-	c := content{m.DevEui, keyOf(m.NwkSKey), keyOf(m.AppSKey), keyOf(m.AppSKeyFingerprint), m.DevAddr, m.NextFcnt, m.Profile, m.GetType(), m.GetExternalId(), m.GetIntervalS(), m.FrameVersion,
+	c := content{m.DevEui, keyOf(m.NwkSKey), keyOf(m.AppSKey), keyOf(m.AppSKeyFingerprint), m.DevAddr, m.NextFcnt, m.Profile, m.GetType(), m.GetExternalId(), hashOfTags(m.Tags), m.GetIntervalS(), m.FrameVersion,
 		[1 + maxOtherFormats]format{{m.ReadingBytes, m.Fport, m.Confirmed, m.Adr}},
 		[7]bool{m.KeepFport, m.KeepConfirmed, m.KeepAdr, m.KeepOtherFormats, m.KeepProfile, m.KeepAppSKey, m.ExternalId == nil}}
 	for i, f := range m.OtherFormats {
@@ -210,12 +211,13 @@ func keyOf(given []byte) (key [16]byte) {
 // Check reads a whole list. It returns an error only if the file as a whole
 // cannot be read; the List tells of bad rows.
 func Check(r io.Reader, d Defaults) (*List, error) {
-	if err := mayGiveIDs(d.IDColumn); err != nil {
+	if err := cmp.Or(mayGiveIDs(d.IDColumn), d.checkTags()); err != nil {
 		return nil, err
 	}
 	l := &List{defaults: d, skip: map[int]bool{}}
 	var (
-		ids bearers
+		ids        bearers
+		filledTags uint
 		// Many short lists grow with less slack than one, and sort in the cache.
 		seen    [1 << 10][]sighting
 		sheet   = newSheetCheck()
@@ -234,6 +236,7 @@ func Check(r io.Reader, d Defaults) (*List, error) {
 		}
 		l.digest += sum
 		ids.note(r)
+		filledTags |= r.filledTags()
 		l.HasIDs, l.HasSettings = l.HasIDs || m.ExternalId != nil, l.HasSettings || r.hasSettings
 		if len(r.sessions) > 1 {
 			pending[s.line] = senderOf(r.sessions[1])
@@ -248,6 +251,9 @@ func Check(r io.Reader, d Defaults) (*List, error) {
 	}
 	if d.IDColumn != "" && !l.HasIDs && l.Bad == 0 {
 		return nil, fmt.Errorf("no %s has a value for %q, which --id-column names", l.unit, d.IDColumn)
+	}
+	if err := l.checkFilled(filledTags); err != nil {
+		return nil, err
 	}
 	slices.Sort(l.Lengths)
 	doubtful := sheet.doubtful()

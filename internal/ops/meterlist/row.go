@@ -36,6 +36,9 @@ type Defaults struct {
 	NoAppSKey bool
 	// IDColumn names the one with the external ids, in place of external_id.
 	IDColumn string
+	// TagColumns name those that give tags of the same names. They outrank Tags, which every meter gets.
+	TagColumns []string
+	Tags       []*api.Tag
 	// SettingsOnly ignores sessions, and gives meters for api.AdminServer.ConfigureMeters.
 	SettingsOnly bool
 	// Rules outrank the settings above. Unless they are nil, a meter with no type has its model for one.
@@ -55,7 +58,9 @@ type device struct {
 	current, pending *api.Meter
 	sessions         []*api.Meter // those of the two that it has
 	restartsCounter  bool
-	hasSettings      bool // or an external id, in its own row
+	hasSettings      bool // or an external id or a tag, in its own row
+	tags             []*api.Tag
+	tagCells         [api.MaxTags]api.Tag // by column
 }
 
 func newDevice() *device {
@@ -107,8 +112,11 @@ func (h *header) parse(row []string, d *Defaults, dev *device) (err error) {
 	if err != nil {
 		return h.blame(externalID, err)
 	}
+	if err := h.parseTags(row, d, dev); err != nil {
+		return err
+	}
 	for _, m := range dev.sessions {
-		m.DevEui, m.ExternalId = binary.BigEndian.Uint64(eui[:]), id
+		m.DevEui, m.ExternalId, m.Tags = binary.BigEndian.Uint64(eui[:]), id, dev.tags
 		if err := h.parseSettings(row, d, m); err != nil {
 			return err
 		}

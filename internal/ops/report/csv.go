@@ -11,7 +11,7 @@ import (
 )
 
 // WriteCSV writes a row for the total, and one for each day, type and station. In a daily
-// report, the types and stations have a row for each day, whose since and until are that day.
+// report, the types and stations have a row for each day. A row's since and until are the days that it covers.
 // The rows of any one kind add up to the total.
 func (r Report) WriteCSV(w io.Writer) error {
 	out := csv.NewWriter(w)
@@ -36,17 +36,31 @@ func (r Report) WriteCSV(w io.Writer) error {
 	}
 	write("total", r.Since, r.Until, Row{Figures: r.Figures})
 	if r.Daily == nil {
-		for _, d := range r.divisions() {
-			write(d.By, d.Since, r.Until, d.Rows...)
+		for _, row := range r.Days {
+			since, until := r.datesOf(row)
+			write("day", since, until, row)
 		}
+		write("type", r.Since, r.Until, r.Types...)
+		write("station", r.StationsSince, r.Until, r.Stations...)
 	}
 	for i, d := range r.Daily {
-		write("day", d.Day, d.Day, r.Days[i])
-		write("type", d.Day, d.Day, d.Types...)
-		write("station", d.Day, d.Day, d.Stations...)
+		since, until := r.datesOf(r.Days[i])
+		write("day", since, until, r.Days[i])
+		write("type", since, until, d.Types...)
+		write("station", since, until, d.Stations...)
 	}
 	out.Flush()
 	return out.Error()
+}
+
+// datesOf returns the first and the last day that one of the Days covers. The row of the earlier ones has no first.
+func (r Report) datesOf(day Row) (since, until string) {
+	if day.day > 0 {
+		return day.Name, day.Name
+	} else if len(r.Days) > 1 {
+		return "", dayName(r.Days[1].day - 1)
+	}
+	return "", r.Until
 }
 
 func asCSV(w io.Writer, records iter.Seq[[]string]) error {

@@ -16,11 +16,11 @@ import (
 
 // History is what became of one meter's transmissions in some period.
 type History struct {
-	DevEUI     frame.EUI64 `json:"dev_eui"`
-	ExternalID string      `json:"external_id,omitempty"`
-	Since      time.Time   `json:"since,omitzero"`
-	Until      time.Time   `json:"until,omitzero"`
-	Sessions   []Session   `json:"sessions"`
+	DevEUI frame.EUI64 `json:"dev_eui"`
+	Labels
+	Since    time.Time `json:"since,omitzero"`
+	Until    time.Time `json:"until,omitzero"`
+	Sessions []Session `json:"sessions"`
 	// The counts are those of Events, which are oldest first.
 	Delivered    int     `json:"delivered"`
 	Lost         uint64  `json:"lost"`
@@ -129,7 +129,7 @@ func HistoryRequest(eui frame.EUI64, p Period) (*api.MeterHistoryRequest, error)
 
 // NewHistory tells the answer to a request.
 func NewHistory(asked *api.MeterHistoryRequest, found *api.MeterHistory) History {
-	h := History{DevEUI: frame.EUI64(asked.DevEui), ExternalID: found.Meter.GetExternalId(), Since: timeOf(asked.SinceUnixMs), Until: timeOf(asked.UntilUnixMs),
+	h := History{DevEUI: frame.EUI64(asked.DevEui), Labels: NewLabels(found.Meter.GetExternalId(), found.Meter.GetTags()), Since: timeOf(asked.SinceUnixMs), Until: timeOf(asked.UntilUnixMs),
 		Events: []Event{}, Sessions: []Session{}, Notes: notes(asked, found)}
 	h.fromMs, h.untilMs = asked.SinceUnixMs, cmp.Or(asked.UntilUnixMs, math.MaxInt64/2)
 	if cut := cutAt(found); !found.Complete && cut >= max(h.fromMs, 1) {

@@ -14,9 +14,9 @@ import (
 
 // Meter is what the registry has of one, without its keys.
 type Meter struct {
-	DevEUI     frame.EUI64 `json:"dev_eui"`
-	ExternalID string      `json:"external_id,omitempty"`
-	Sessions   []Settings  `json:"sessions"`
+	DevEUI frame.EUI64 `json:"dev_eui"`
+	Labels
+	Sessions []Settings `json:"sessions"`
 }
 
 // Settings are a session's, under the names that a list gives them.
@@ -38,7 +38,7 @@ type Settings struct {
 
 // NewMeter takes the cluster's own length of reading.
 func NewMeter(info *api.MeterInfo, readingBytes uint32) Meter {
-	m := Meter{DevEUI: frame.EUI64(info.DevEui), ExternalID: info.ExternalId, Sessions: []Settings{}}
+	m := Meter{DevEUI: frame.EUI64(info.DevEui), Labels: NewLabels(info.ExternalId, info.Tags), Sessions: []Settings{}}
 	for _, s := range info.Sessions {
 		m.Sessions = append(m.Sessions, Settings{
 			Session: sessionOf(s), Shard: s.Shard, FPort: s.Fport, Confirmed: s.Confirmed, ADR: s.Adr, ReadingBytes: cmp.Or(s.ReadingBytes, readingBytes),
@@ -53,6 +53,9 @@ func (m Meter) String() string {
 	var b strings.Builder
 	if m.ExternalID != "" {
 		fmt.Fprintf(&b, "Meter %s has the external id %s.\n", m.DevEUI, m.ExternalID)
+	}
+	if m.Tags != nil {
+		fmt.Fprintf(&b, "Its tags are %s.\n", m.tagsText())
 	}
 	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "SESSION\tDEV ADDR\tSHARD\tPROFILE\tPORT\tCONFIRMED\tADR\tNEXT FCNT\tBYTES\tOTHER FORMATS\tTYPE\tSENDS\tINTERVAL\tSTATE")

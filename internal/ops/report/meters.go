@@ -24,6 +24,7 @@ import (
 type Registry interface {
 	Topology(context.Context) (*api.Topology, error)
 	ListMeters(context.Context, *api.ListMetersRequest) (*api.MeterPage, error)
+	Labeller
 }
 
 // eachPage visits every shard's pages, one at a time but in no order. visit may narrow the request for the later ones.
@@ -103,7 +104,7 @@ func Sends(info *api.SessionInfo) string {
 var Exported = []string{
 	"dev_eui", "dev_addr", "session", "superseded", "type", "profile", "fport", "confirmed", "adr",
 	"reading_bytes", "other_formats", "next_fcnt", "counter_reset", "last_reading", "sends",
-	"interval", "last_reading_time", "last_station", "overdue", "frame_version",
+	"interval", "last_reading_time", "last_station", "overdue", "frame_version", "external_id", "tags",
 }
 
 // Export writes a row for each live session that a request asks for, in no order, and returns how many.
@@ -114,9 +115,13 @@ func Export(ctx context.Context, from Registry, request *api.ListMetersRequest, 
 	}
 	var mu sync.Mutex
 	err = eachPageAtOnce(ctx, from, top, func() *api.ListMetersRequest { return proto.CloneOf(request) }, func(page *api.MeterPage) error {
+		labels, err := labelsOfPage(ctx, from, page)
+		if err != nil {
+			return err
+		}
 		text := out.Format(func(rows *Rows) {
-			for _, listed := range page.Sessions {
-				export(listed, top, rows)
+			for i, listed := range page.Sessions {
+				export(listed, labels[i], top, rows)
 			}
 		})
 		mu.Lock()
@@ -127,7 +132,7 @@ func Export(ctx context.Context, from Registry, request *api.ListMetersRequest, 
 	return sessions, cmp.Or(err, out.Flush())
 }
 
-func export(listed *api.ListedSession, top *api.Topology, out *Rows) {
+func export(listed *api.ListedSession, labels *api.Labels, top *api.Topology, out *Rows) {
 	info, s := listed.Info, sessionOf(listed.Info)
 	var lastDay, lastTime, lastStation, overdue any // nil where nothing is known
 	if listed.LastDay > 0 {
@@ -141,7 +146,8 @@ func export(listed *api.ListedSession, top *api.Topology, out *Rows) {
 	}
 	out.Add(frame.EUI64(listed.Trouble.GetDevEui()).String(), s.DevAddr, s.ID, info.State == api.SessionState_SESSION_STATE_SUPERSEDED,
 		Text(s.Type), s.Profile, info.Fport, info.Confirmed, info.Adr, cmp.Or(info.ReadingBytes, top.ReadingBytes), meterlist.OtherFormats(info),
-		s.NextFCnt, s.CounterReset, lastDay, Sends(info), meterlist.Interval(info), lastTime, lastStation, overdue, max(1, info.FrameVersion))
+		s.NextFCnt, s.CounterReset, lastDay, Sends(info), meterlist.Interval(info), lastTime, lastStation, overdue, max(1, info.FrameVersion),
+		Text(labels.GetExternalId()), labels.GetTags())
 }
 
 // WorstMeter has a session's lost and rescued readings among its last 128 counters.
@@ -151,6 +157,7 @@ type WorstMeter struct {
 	Type    string      `json:"type"`
 	Lost    uint32      `json:"lost"`
 	Rescued uint32      `json:"rescued"`
+	Labels
 }
 
 func (m WorstMeter) trouble() *api.MeterTrouble {
@@ -184,7 +191,7 @@ func FindWorst(ctx context.Context, from Registry, limit int) (Worst, error) {
 	err = eachPage(ctx, from, top, request, func(page *api.MeterPage) error {
 		for _, s := range page.Sessions {
 			if t := s.Trouble; s.Info.GetState() != api.SessionState_SESSION_STATE_SUPERSEDED {
-				meters = append(meters, WorstMeter{frame.EUI64(t.GetDevEui()), explain.ProfileName(t.GetProfile()), s.Info.GetType(), t.GetLost(), t.GetRecovered()})
+				meters = append(meters, WorstMeter{frame.EUI64(t.GetDevEui()), explain.ProfileName(t.GetProfile()), s.Info.GetType(), t.GetLost(), t.GetRecovered(), Labels{}})
 			}
 		}
 		if limit > 0 && len(meters)/2 >= limit {
@@ -192,21 +199,38 @@ func FindWorst(ctx context.Context, from Registry, limit int) (Worst, error) {
 		}
 		return nil
 	})
-	cut()
+	if cut(); err == nil {
+		err = LabelWorst(ctx, from, meters)
+	}
 	return Worst{meters}, err
 }
 
-func (w Worst) records(name func(string) string) iter.Seq[[]string] {
+// LabelWorst gives them their external ids and tags.
+func LabelWorst(ctx context.Context, from Labeller, meters []WorstMeter) error {
+	euis := make([]uint64, len(meters))
+	for i, m := range meters {
+		euis[i] = uint64(m.DevEUI)
+	}
+	labels, err := from.Labels(ctx, euis...)
+	for i, l := range labels {
+		meters[i].Labels = NewLabels(l.GetExternalId(), l.GetTags())
+	}
+	return err
+}
+
+func (w Worst) records(name func(string) string, tags func(Labels) string) iter.Seq[[]string] {
 	return func(yield func([]string) bool) {
-		more := yield([]string{"dev_eui", "lost", "rescued", "profile", "type"})
+		more := yield([]string{"dev_eui", "lost", "rescued", "profile", "type", "external_id", "tags"})
 		for i := 0; more && i < len(w.Meters); i++ {
 			m := w.Meters[i]
-			more = yield([]string{m.DevEUI.String(), fmt.Sprint(m.Lost), fmt.Sprint(m.Rescued), m.Profile, name(m.Type)})
+			more = yield([]string{m.DevEUI.String(), fmt.Sprint(m.Lost), fmt.Sprint(m.Rescued), m.Profile, name(m.Type), name(m.ExternalID), tags(m.Labels)})
 		}
 	}
 }
 
-func (w Worst) String() string { return asText(w.records(Printable)) }
+func (w Worst) String() string { return asText(w.records(Printable, Labels.tagsText)) }
 
 // WriteCSV writes a row for each meter.
-func (w Worst) WriteCSV(to io.Writer) error { return asCSV(to, w.records(meterlist.Inert)) }
+func (w Worst) WriteCSV(to io.Writer) error {
+	return asCSV(to, w.records(meterlist.Inert, Labels.tagsCell))
+}

@@ -104,6 +104,45 @@ func (s shardsOf) ListMeters(_ context.Context, r *api.ListMetersRequest) (*api.
 	return page, nil
 }
 
+func (shardsOf) Labels(_ context.Context, euis ...uint64) ([]*api.Labels, error) {
+	return slices.Repeat([]*api.Labels{{ExternalId: "=A1", Tags: []*api.Tag{{Name: "wave", Value: `"3"`}}}}, len(euis)), nil
+}
+
+func TestListsKeepLabelsAsText(t *testing.T) {
+	shards := shardsOf{{{DevEui: 1, Lost: 1}}}
+	var table, lines, worstTable strings.Builder
+	_, first := Export(t.Context(), shards, new(api.ListMetersRequest), NewRows(&table, false, Exported))
+	_, second := Export(t.Context(), shards, new(api.ListMetersRequest), NewRows(&lines, true, Exported))
+	worst, third := FindWorst(t.Context(), shards, 1)
+	if err := errors.Join(first, second, third, worst.WriteCSV(&worstTable)); err != nil {
+		t.Fatal(err)
+	}
+	const cells = `,'=A1,"{""wave"":""\""3\""""}"` + "\n"
+	for got, want := range map[string]string{
+		table.String(): cells, worstTable.String(): cells, lines.String(): `"external_id":"=A1","tags":{"wave":"\"3\""}}` + "\n", worst.String(): `wave="3"` + "\n",
+	} {
+		if !strings.HasSuffix(got, want) {
+			t.Errorf("%s\nshould end with %s", got, want)
+		}
+	}
+}
+
+func TestADaysRowInCSVHasItsOwnDates(t *testing.T) {
+	days := []*api.DayAccount{{Day: 0, Tally: &api.Tally{}}, {Day: 20_000, Tally: &api.Tally{}}}
+	var table strings.Builder
+	if err := New(&api.AccountsRequest{UntilDay: 20_001}, &api.Accounts{Days: days}, time.Unix(20_009*daySeconds, 0)).WriteCSV(&table); err != nil {
+		t.Fatal(err)
+	}
+	records, _ := csv.NewReader(strings.NewReader(table.String())).ReadAll()
+	var dates []string
+	for _, record := range records[1:] {
+		dates = append(dates, record[2]+"/"+record[8])
+	}
+	if want := []string{"/2024-10-05", "/2024-10-03", "2024-10-04/2024-10-04", "2024-10-05/2024-10-05"}; !slices.Equal(dates, want) {
+		t.Errorf("the rows cover %v, want %v", dates, want)
+	}
+}
+
 func TestTheWorstAreThoseOfTheWholeFleet(t *testing.T) {
 	random, shards := rand.New(rand.NewPCG(1, 2)), make(shardsOf, 4)
 	var troubled []*api.MeterTrouble

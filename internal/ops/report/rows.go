@@ -11,6 +11,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/ops/meterlist"
 )
 
@@ -45,7 +46,7 @@ func headless(w io.Writer, asJSON bool, columns []string) *Rows {
 	return r
 }
 
-// Add takes a cell for each column: a string, a Text, a bool, a uint32 or a uint64. An empty string, or nil, is null in JSON.
+// Add takes a cell for each column: a string, a Text, a bool, a uint32, a uint64 or tags. An empty string, or nil, is null in JSON.
 func (r *Rows) Add(cells ...any) {
 	if r.csv != nil {
 		r.texts = r.texts[:0]
@@ -59,7 +60,11 @@ func (r *Rows) Add(cells ...any) {
 	write(jsontext.BeginObject)
 	for i, cell := range cells {
 		write(jsontext.String(r.columns[i]))
-		write(tokenOf(cell))
+		if tags, _ := cell.([]*api.Tag); len(tags) > 0 {
+			_ = r.json.WriteValue(api.TagsAsJSON(tags))
+		} else {
+			write(tokenOf(cell))
+		}
 	}
 	write(jsontext.EndObject)
 }
@@ -88,6 +93,8 @@ func textOf(cell any) string {
 		return cell
 	case Text:
 		return meterlist.Inert(string(cell))
+	case []*api.Tag:
+		return string(api.TagsAsJSON(cell))
 	case bool:
 		return strconv.FormatBool(cell)
 	case uint32:

@@ -171,7 +171,22 @@ func (c *Corrector) check(ctx context.Context, number uint32, readings []*api.Re
 	defer c.mu.Unlock()
 	due := c.spare(found.Readings, decryptedBy)
 	c.Checked, c.Corrected, c.Keyless = c.Checked+len(readings), c.Corrected+len(due), c.Keyless+int(found.Keyless)
+	if err := c.label(ctx, due); err != nil {
+		return err
+	}
 	return c.Printer.Readings(&api.ReadingBatch{Shard: number, Readings: due})
+}
+
+func (c *Corrector) label(ctx context.Context, readings []*api.Reading) error {
+	euis := make([]uint64, len(readings))
+	for i, r := range readings {
+		euis[i] = r.DevEui
+	}
+	labels, err := c.Cluster.Labels(ctx, euis...)
+	for i := range labels {
+		readings[i].Labels = labels[i]
+	}
+	return err
 }
 
 type readingID struct {

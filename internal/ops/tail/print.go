@@ -57,7 +57,15 @@ type reading struct {
 	RelayedPayload hexBytes `json:"relayed_payload,omitempty"`
 	TimeUncertain  bool     `json:"time_uncertain,omitempty"`
 	InDoubt        bool     `json:"in_doubt,omitempty"`
+	labels
 }
+
+type labels struct {
+	ExternalID string            `json:"external_id,omitempty"`
+	Tags       map[string]string `json:"tags,omitempty"`
+}
+
+func labelsOf(l *api.Labels) labels { return labels{l.GetExternalId(), api.TagMap(l.GetTags())} }
 
 type verdict struct {
 	Shard       uint32      `json:"shard"`
@@ -81,6 +89,8 @@ type verdict struct {
 
 	Presumed      bool `json:"presumed,omitempty"`
 	TimeUncertain bool `json:"time_uncertain,omitempty"`
+	LateCleanCopy bool `json:"late_clean_copy,omitempty"`
+	labels
 }
 
 func word(enum fmt.Stringer, prefix string) string {
@@ -95,7 +105,7 @@ func (p *Printer) Readings(b *api.ReadingBatch) error {
 			Shard: b.Shard, Offset: r.Offset, Time: time.UnixMilli(r.TimeUnixMs).UTC(), TimeUncertain: r.TimeUncertain, InDoubt: r.InDoubt,
 			DevEUI: frame.EUI64(r.DevEui), DevAddr: frame.DevAddr(r.DevAddr), Session: frame.EUI64(r.Session),
 			FCnt: r.Fcnt, FPort: r.Fport, Confirmed: r.Confirmed, Payload: r.Payload,
-			Outcome: "clean", Profile: word(r.Profile, "PROFILE_"), Replay: b.Replay,
+			Outcome: "clean", Profile: word(r.Profile, "PROFILE_"), Replay: b.Replay, labels: labelsOf(r.Labels),
 			Ciphertext: r.Ciphertext(), Fingerprint: r.AppSKeyFingerprint, NoAppSKey: r.NoAppSKey, Correction: r.Correction, Relayed: r.Relayed, RelayedPayload: r.RelayedPayload,
 		}
 		if r.Recovered {
@@ -115,7 +125,7 @@ func (p *Printer) Verdicts(b *api.VerdictBatch) error {
 		line := &verdict{
 			Shard: b.Shard, Offset: v.Offset, Time: time.UnixMilli(v.TimeUnixMs).UTC(), TimeUncertain: v.TimeUncertain,
 			Station: frame.EUI64(v.Station), ReportID: r.GetId(), Outcome: word(v.Outcome, "OUTCOME_"),
-			DevEUI: frame.EUI64(v.DevEui), Session: frame.EUI64(v.Session), Presumed: v.Presumed,
+			DevEUI: frame.EUI64(v.DevEui), Session: frame.EUI64(v.Session), Presumed: v.Presumed, LateCleanCopy: v.LateCleanCopy, labels: labelsOf(v.Labels),
 			Frame: r.GetFrame(), Marks: r.GetMarks(), Rebuilt: v.RebuiltFrame, CRC: word(r.GetCrc(), "RADIO_CRC_"),
 			FrequencyHz: r.GetFrequencyHz(), SF: r.GetDataRate() % 16, RSSI: r.GetRssiDbm(), SNR: float64(r.GetSnrQuarterDb()) / 4,
 		}

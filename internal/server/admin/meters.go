@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/registry"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/cold"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/server/peers"
 )
@@ -48,7 +49,9 @@ func (s Service) GetMeter(ctx context.Context, r *api.GetMeterRequest) (*api.Met
 	g := registry.Registry{Shards: s.Router.Shards(), NowMs: s.Process.Wall().UnixMilli()}
 	info, err := g.GetMeter(ctx, r)
 	if err == nil {
-		info.ExternalId, err = g.ExternalIDOf(ctx, r.DevEui)
+		var label cold.Label
+		label, err = g.LabelOf(ctx, r.DevEui)
+		info.ExternalId, info.Tags = label.ExternalID(), label.Tags()
 	}
 	return info, err
 }

@@ -31,6 +31,7 @@ const (
 // already. A message's fields may come in any order, so they go first.
 type batch struct {
 	records []byte
+	spare   []byte // for records that are being labelled
 	rest    api.Message
 
 	shard    uint32
@@ -91,6 +92,9 @@ func (f *follower) sendBatch(out *sharedStream, limit uint64, due bool) (sent bo
 	if err != nil {
 		return false, err
 	}
+	if err := f.addLabels(out.Context(), b); err != nil {
+		return false, err
+	}
 	children := f.children()
 	end, sealed := f.feed.End(), children != nil
 	if err := f.check(); err != nil { // after the end is read, which emptying the feed sets back
@@ -134,6 +138,7 @@ func (f *follower) fill(b *batch, size int, limit uint64) error {
 	f.resume()
 	defer f.pause()
 	b.records, b.shard, b.from, b.to = b.records[:0], uint32(f.number), 0, 0
+	f.forgetMeters()
 	for runs := 0; runs < batchRuns && len(b.records) < size; runs++ {
 		run, err := f.take(limit)
 		withheld := f.erasures() // after the read, so that it is no older
@@ -146,6 +151,7 @@ func (f *follower) fill(b *batch, size int, limit uint64) error {
 				return err
 			}
 			b.records, b.from, b.to, f.origins, runs = b.records[:0], 0, 0, f.origins[:0], -1
+			f.forgetMeters()
 			continue
 		}
 		if err != nil && len(b.records) == 0 {
@@ -193,6 +199,7 @@ func (f *follower) appendReadings(dst []byte, run feed.Run, withheld *erased.Lis
 		if f.withTypes {
 			f.origins = append(f.origins, record.OriginOf(stored))
 		}
+		f.noteMeter(record.ReadingEUI(stored), len(dst))
 		dst, err = record.AppendReading(dst, offset, stored)
 		if err != nil {
 			break
@@ -204,11 +211,11 @@ func (f *follower) appendReadings(dst []byte, run feed.Run, withheld *erased.Lis
 func (f *follower) appendVerdicts(dst []byte, run feed.Run, withheld *erased.List) ([]byte, error) {
 	skipped := f.skippedBefore(run)
 	for offset, stored := range run.All() {
-		if !f.stations.has(record.VerdictStation(stored)) {
+		if f.lateCopiesOnly && !record.IsLateCleanCopy(stored) || !f.stations.has(record.VerdictStation(stored)) {
 			continue
 		}
 		if withheld.HasVerdict(offset-skipped, stored, f.Format) {
-			if f.stations == nil && f.selection == nil && !f.repeatsOnly { // or else its reader expects gaps
+			if f.stations == nil && f.selection == nil && !f.repeatsOnly && !f.lateCopiesOnly { // or else its reader expects gaps
 				dst = record.AppendErasedVerdict(dst, offset)
 			}
 			continue
@@ -218,7 +225,8 @@ func (f *follower) appendVerdicts(dst []byte, run feed.Run, withheld *erased.Lis
 			return dst, err
 		}
 		if (!f.repeatsOnly || len(finding.Repeat) > 0) && f.selection.hasVerdict(report, &finding) {
-			dst = record.AppendVerdict(dst, offset, report, &finding)
+			f.noteMeter(finding.EUI, len(dst))
+			dst = record.AppendVerdict(dst, offset, report, &finding, record.IsLateCleanCopy(stored))
 		}
 	}
 	return dst, nil

@@ -37,6 +37,9 @@ type follower struct {
 	inTouchAt   time.Duration
 	largeUntil  time.Duration
 	withTypes   bool
+	labelling
+	// lateCopiesOnly keeps only the verdicts that take a rescue back.
+	lateCopiesOnly bool
 	// The leader has said that the feed reaches leadersEnd, and perhaps that it ends there.
 	leadersEnd    uint64
 	leadersSealed bool

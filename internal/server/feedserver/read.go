@@ -68,7 +68,7 @@ func (s *Server) read(request *api.ReadRequest, stream grpc.ServerStream, verdic
 	out := s.share(stream)
 	return starts.run(stream.Context(), s, verdicts, request.FollowsSplits, func(ctx context.Context, f *follower) error {
 		f.stations, f.selection, f.repeatsOnly, f.withTypes = stations, selected, request.ConfirmedRepeatsOnly, request.WithTypes
-		f.sieve = s.sieveOf(request)
+		f.sieve, f.withLabels, f.lateCopiesOnly = s.sieveOf(request), request.WithLabels, request.LateCleanCopiesOnly
 		if request.LeadersEnd {
 			if err := f.askLeader(ctx); err != nil {
 				return err
@@ -104,7 +104,7 @@ func (s *Server) Replay(request *api.ReplayRequest, stream api.Feed_ReplayServer
 		return f.notKept()
 	}
 	out := s.share(stream)
-	f.sieve.only, f.erasedOnly = span.Sparse, request.OnlyErased
+	f.sieve.only, f.erasedOnly, f.withLabels = span.Sparse, request.OnlyErased, request.WithLabels
 	for f.replay = true; f.offset < span.To; {
 		next := s.beatOf(f.number).next()
 		sent, err := f.sendBatch(out, span.To, f.erasedOnly && f.offset < f.feed.End()) // an empty batch then says how far none is erased

@@ -16,6 +16,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/cold"
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/topology"
@@ -43,6 +44,8 @@ type Config struct {
 	Replica func(shard uint32) (*Replica, error)
 	// TypesOf looks sessions up in whichever shards have them now.
 	TypesOf func(context.Context, []record.Origin) ([]string, error)
+	// LabelsOf looks meters up at their homes. It may return nil if none has any.
+	LabelsOf func(context.Context, []uint64) ([]cold.Label, error)
 	// NewTicket reads the clock of each node that answers.
 	NewTicket func(context.Context) *control.Ticket
 	// ForwardingChanged, if set, is called when a forwarder has changed what Server.Forwarding returns.

@@ -32,7 +32,7 @@ func (s *Server) Subscribe(r *api.SubscribeRequest, stream api.Feed_SubscribeSer
 	if err := s.checkShardCount(len(r.Take) + len(r.Resume)); err != nil {
 		return err
 	}
-	sub := &subscription{name: r.Name, holder: r.Holder, keeps: r.Keeps, stream: s.cfg.Process.Uint64() | 1, out: s.share(stream)}
+	sub := &subscription{name: r.Name, holder: r.Holder, keeps: r.Keeps, withLabels: r.WithLabels, stream: s.cfg.Process.Uint64() | 1, out: s.share(stream)}
 	claims := shardTasks{}
 	for _, number := range r.Take {
 		claims.add(number, sub.claim(nil))
@@ -55,6 +55,7 @@ type subscription struct {
 	name           string
 	holder, stream uint64
 	keeps          bool
+	withLabels     bool
 	out            *sharedStream
 }
 
@@ -68,7 +69,7 @@ func (s *subscription) claim(handled *uint64) func(context.Context, *follower) e
 		}); err != nil {
 			return err
 		}
-		f.offset, f.sieve.withholds = result.Sent, true
+		f.offset, f.sieve.withholds, f.withLabels = result.Sent, true, s.withLabels
 		s.out.takeTurn()
 		defer s.out.turn.Release()
 		return s.out.send(&api.ReadingBatch{

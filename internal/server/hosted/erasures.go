@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/loop"
@@ -19,6 +20,7 @@ func (s *Shard) Erased() *erased.List { return s.erased.Load() }
 
 // showErasures must follow each change of the state, and come before the feeds show its records.
 func (s *Shard) showErasures() {
+	s.labels.Store(shard.LabelsIn(s.state))
 	if list := s.state.Erased(); list != s.erased.Load() {
 		s.erased.Store(list)
 		s.env.epoch.note(list.Epochs().Now())

@@ -44,6 +44,7 @@ type Shard struct {
 	generation atomic.Uint64
 	summary    atomic.Pointer[summary]
 	erased     atomic.Pointer[erased.List]
+	labels     atomic.Value // a shard.Labeller
 	mender     *mender
 	SecondPass SecondPass
 	children   atomic.Pointer[[]uint32] // see Children

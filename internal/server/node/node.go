@@ -18,6 +18,7 @@ import (
 	"fernmoor.example/reweave/internal/core/absence"
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/search"
+	"fernmoor.example/reweave/internal/core/shard/cold"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/space"
 	"fernmoor.example/reweave/internal/core/timing"
@@ -100,6 +101,9 @@ func (n *Node) Open() (err error) {
 		Spare:             n.spare,
 		TypesOf: func(ctx context.Context, origins []record.Origin) ([]string, error) {
 			return n.admin.TypesOf(ctx, origins)
+		},
+		LabelsOf: func(ctx context.Context, euis []uint64) ([]cold.Label, error) {
+			return n.admin.LabelsForFeeds(ctx, euis)
 		},
 		NewTicket: func(ctx context.Context) *control.Ticket { return n.admin.NewConsumerTicket(ctx) },
 		Replica:   func(shard uint32) (*feedserver.Replica, error) { return n.replicas.Feeds(shard) },

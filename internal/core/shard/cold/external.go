@@ -7,7 +7,7 @@ import (
 	"fernmoor.example/reweave/api"
 )
 
-// A meter's external id is stored in its home shard. So that the meter can be found by it, the shard that the id's
+// A meter's external id is stored in its home shard, as a Label. So that the meter can be found by it, the shard that the id's
 // hash chooses notes the meter as a bearer of that hash. Other ids share a hash, so a bearer is only a candidate.
 // That shard has each note under the meter too, for an erasure: after a restore or a loss, the home may have another id.
 
@@ -57,19 +57,29 @@ func (rs records) Borne(eui uint64) (hashes []IDHash) {
 // SetExternalID gives a meter one, or with "" none. If that replaces another, it has the other taken off the disk.
 func (s *Store) SetExternalID(eui uint64, id string, replaces bool, clock time.Duration) {
 	s.set(idName(eui), []byte(id), clock)
-	s.anyID, s.purging = true, s.purging || replaces
+	s.noteID()
+	s.purging = s.purging || replaces
+}
+
+func (s *Store) noteID() {
+	if !s.anyID {
+		s.sharing.Lock()
+		defer s.sharing.Unlock()
+		s.anyID = true
+	}
 }
 
 // AddBearer notes one.
 func (s *Store) AddBearer(hash IDHash, eui uint64, clock time.Duration) {
 	s.set(nameOf(uint32(hash), bearerKind, eui), []byte{1}, clock)
 	s.set(meterOf(eui).borne(hash), []byte{1}, clock)
-	s.anyID = true
+	s.noteID()
 }
 
 // DropBearer undoes that, and has the note taken off the disk.
 func (s *Store) DropBearer(hash IDHash, eui uint64, clock time.Duration) {
 	s.set(nameOf(uint32(hash), bearerKind, eui), nil, clock)
 	s.set(meterOf(eui).borne(hash), nil, clock)
-	s.anyID, s.purging = true, true
+	s.noteID()
+	s.purging = true
 }

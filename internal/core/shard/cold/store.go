@@ -15,6 +15,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"fernmoor.example/reweave/frame"
@@ -66,13 +67,22 @@ type View struct {
 }
 
 // Store holds a shard's cold records.
-type Store struct{ View }
+type Store struct {
+	View
+	// sharing is held to change what Labels reads: the records, the secrets, the archive, anyID and split.
+	sharing sync.RWMutex
+	split   bool
+}
 
 // New returns an empty one, whose archive is in memory.
-func New() *Store { return &Store{View{records: records{}, archive: archive.NewMap(nil, "")}} }
+func New() *Store { return &Store{View: View{records: records{}, archive: archive.NewMap(nil, "")}} }
 
 // ArchiveInto gives it its archive, which must be as it was when the head was written.
-func (s *Store) ArchiveInto(a Archive) { s.archive = a }
+func (s *Store) ArchiveInto(a Archive) {
+	s.sharing.Lock()
+	defer s.sharing.Unlock()
+	s.archive = a
+}
 
 // PurgeBefore returns what archive.Image needs.
 func (v *View) PurgeBefore() uint64 { return v.purgeBefore }
@@ -109,9 +119,11 @@ func (v *View) LapsedBy(addr frame.DevAddr, loaded time.Duration) time.Duration 
 }
 
 func (s *Store) hold(r archive.Record, clock time.Duration) {
+	s.sharing.Lock()
 	if s.put(r) {
 		s.count++
 	}
+	s.sharing.Unlock()
 	s.spillBy(clock + SpillAfter)
 }
 
@@ -144,6 +156,8 @@ func (s *Store) Recall(r *control.Recall, clock time.Duration) {
 // Spill empties the memory into the archive.
 func (s *Store) Spill() {
 	batch := slices.DeleteFunc(s.inOrder(), wasRecalled)
+	s.sharing.Lock()
+	defer s.sharing.Unlock()
 	if len(batch) > 0 || s.purging {
 		s.secrets = s.with(batch)
 		for i, r := range batch {
@@ -173,7 +187,9 @@ func (s *Store) Split(whole codec.Range, clock time.Duration, lower, upper *Stor
 			}
 		}
 	}
-	s.View = View{records: records{}, archive: s.archive}
+	s.sharing.Lock()
+	defer s.sharing.Unlock()
+	s.View, s.split = View{records: records{}, archive: s.archive}, true
 }
 
 // AppendHead appends nothing for a store that has never had a record, and otherwise:

@@ -86,7 +86,7 @@ func (m message) report(field byte, r Report) message {
 const recordsField = 2
 
 // AppendVerdict adds a report's verdict to an encoded api.VerdictBatch.
-func AppendVerdict(batch []byte, offset uint64, r Report, f *Finding) []byte {
+func AppendVerdict(batch []byte, offset uint64, r Report, f *Finding, lateCleanCopy bool) []byte {
 	outcome := api.Outcome_OUTCOME_CLEAN
 	if f.Reason != api.Reason_REASON_UNSPECIFIED {
 		outcome = api.Outcome_OUTCOME_UNRECOVERABLE
@@ -96,7 +96,8 @@ func AppendVerdict(batch []byte, offset uint64, r Report, f *Finding) []byte {
 	m, start := message(batch).open(recordsField)
 	m = m.varint(1, offset).fixed64(2, r.Station()).report(3, r).varint(4, uint64(outcome)).varint(5, uint64(f.Reason))
 	m = m.fixed64(6, f.EUI).fixed64(7, f.Session).varint(8, uint64(f.FCnt)).bytes(9, f.Frame).bytes(10, f.Repeat)
-	return m.varint(11, uint64(r.UnixMs())).varint(30, protowire.EncodeBool(r.TimeUncertain())).varint(40, protowire.EncodeBool(f.Presumed)).close(start)
+	return m.varint(11, uint64(r.UnixMs())).varint(30, protowire.EncodeBool(r.TimeUncertain())).varint(40, protowire.EncodeBool(f.Presumed)).
+		varint(101, protowire.EncodeBool(lateCleanCopy)).close(start)
 }
 
 // AppendErasedVerdict adds the place of one that is withheld. It has an empty report, for programs that expect one.
@@ -168,7 +169,7 @@ func (d *Decoder) Verdicts() []*api.Verdict { return d.verdicts.Verdicts }
 
 // Verdict decodes a report's verdict.
 func (d *Decoder) Verdict(offset uint64, r Report, f *Finding) {
-	_ = d.verdicts.UnmarshalVT(AppendVerdict(nil, offset, r, f)) // which is always well formed
+	_ = d.verdicts.UnmarshalVT(AppendVerdict(nil, offset, r, f, false)) // which is always well formed
 }
 
 // Reading decodes a record of the reading feed.

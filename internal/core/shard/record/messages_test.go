@@ -54,7 +54,7 @@ func TestVerdictsAreEncodedAsTheGeneratedCodeWould(t *testing.T) {
 			if v.TimeUncertain = rapid.Bool().Draw(t, "uncertain"); v.TimeUncertain {
 				report.DoubtTime()
 			}
-			got = AppendVerdict(got, v.Offset, report, &finding)
+			got = AppendVerdict(got, v.Offset, report, &finding, v.LateCleanCopy)
 			want.Verdicts = append(want.Verdicts, v)
 		}
 		wantEncoded(t, got, want)

@@ -15,7 +15,7 @@ type Feed interface{ Append(record []byte) }
 //	| reason (1) | EUI (8) | session (8) | counter (4) | frame | standard frame |
 //
 // Each frame follows its length (1). The reason's top bit stands for Presumed,
-// and in a stored verdict the next bit for FollowsErasures.
+// and in a stored verdict the next two for FollowsErasures and IsLateCleanCopy.
 type Finding struct {
 	Reason       api.Reason // why it has no reading; 0 if it has one
 	Presumed     bool       // as in api.Verdict
@@ -34,7 +34,8 @@ const (
 const (
 	presumedBit        = 0x80
 	followsErasuresBit = 0x40
-	reasonBits         = followsErasuresBit - 1
+	lateCleanCopyBit   = 0x20
+	reasonBits         = lateCleanCopyBit - 1
 )
 
 // StandardHeader and MICBytes are what a standard frame with no options has around its payload.
@@ -94,6 +95,19 @@ func FollowsErasures(verdict []byte) bool {
 func FollowingErasures(verdict []byte) []byte {
 	verdict = slices.Clone(verdict)
 	verdict[reportSize(verdict)] |= followsErasuresBit
+	return verdict
+}
+
+// IsLateCleanCopy reports whether a verdict's report is the first clean copy of a reading that was rebuilt before it came.
+func IsLateCleanCopy(verdict []byte) bool {
+	at := reportSize(verdict)
+	return at < len(verdict) && verdict[at]&lateCleanCopyBit != 0
+}
+
+// AsLateCleanCopy returns a copy that says so.
+func AsLateCleanCopy(verdict []byte) []byte {
+	verdict = slices.Clone(verdict)
+	verdict[reportSize(verdict)] |= lateCleanCopyBit
 	return verdict
 }
 

@@ -231,18 +231,19 @@ func isPastNotes(as *Accounts, r record.Report) bool {
 
 // Unrescue must follow HeardClean, if the session's row is known. wasRescue is what that returned.
 // It takes back a rescue that has no note, from accounts of the copy's type and day. If the ledger has moved on too, it counts the copy as unchecked.
-func (as *Accounts) Unrescue(r table.Row, fcnt uint32, wasRescue bool, clean record.Report) {
+func (as *Accounts) Unrescue(r table.Row, fcnt uint32, wasRescue bool, clean record.Report) (wasMarked bool) {
 	if l, m := as.Ledgers.of(r), record.Session(as.sessions.Rows.At(r)); !l.isRescued(fcnt) {
 		if fcnt < l.top() && !l.covers(fcnt) && as.rescues.about(m.ID(), fcnt) == nil {
 			as.Schedule.belated.add(as.originOf(m, clean), rescuedAt, 1)
 		}
-		return
+		return false
 	}
 	as.Ledgers.edit(r).unmark(fcnt)
 	as.Bequests.Outdate(r)
 	if standing := as.rescued.counted - as.rescued.back; !wasRescue && standing > 0 {
 		as.takeRescueBack(as.originOf(as.sessions.Rows.At(r), clean), as.retryAirtime/standing) // its own air time is not known
 	}
+	return true
 }
 
 func (as *Accounts) takeRescueBack(o origin, airtime uint64) {

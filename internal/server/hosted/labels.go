@@ -1,0 +1,25 @@
+package hosted
+
+import (
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/internal/core/shard"
+)
+
+// Labels returns the external ids and tags in this node's replica of a shard. One that is behind must still have all that it once acknowledged.
+func (set *Set) Labels(number int, evenIfBehind bool) (shard.Labeller, error) {
+	if h := set.Get(number); h != nil && h.Shard != nil {
+		if st := h.Replica.Status(); h.Shard.mayAnswer() || evenIfBehind && st.Trusted && !st.Gap && st.Applied > 0 {
+			return h.Shard.labels.Load().(shard.Labeller), nil
+		}
+	}
+	return nil, status.Errorf(codes.Unavailable, "node %d has no current replica of shard %d", set.env.ID, number)
+}
+
+// AnyLabels reports whether any of this node's replicas has ever had one.
+func (set *Set) AnyLabels() bool {
+	return slices.ContainsFunc(set.Shards(), func(s *Shard) bool { return s.labels.Load().(shard.Labeller).HasLabels() })
+}
