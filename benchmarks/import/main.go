@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/alecthomas/kong"
-	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
@@ -39,7 +41,7 @@ type result struct {
 	Seconds float64 `json:"import_s"`
 	// These are of all nodes together, for each meter.
 	CPU     float64 `json:"cpu_us_per_meter"`
-	Written float64 `json:"written_bytes_per_meter"`
+	Written float64 `json:"written_bytes_per_meter"` // to the whole disk, so nothing else may use it
 	// PeakMB is the largest node's.
 	PeakMB uint64 `json:"node_rss_max_mb"`
 }
@@ -95,7 +97,7 @@ func (c *cli) run(ctx context.Context) (err error) {
 	}
 	return json.NewEncoder(os.Stdout).Encode(result{
 		Meters: c.Meters, Seconds: took.Seconds(), PeakMB: settled.peak / 1e6,
-		CPU: float64((after.cpu - before.cpu).Microseconds()) / float64(c.Meters), Written: max(0, settled.written-before.written) / float64(c.Meters),
+		CPU: float64((after.cpu - before.cpu).Microseconds()) / float64(c.Meters), Written: (settled.written - before.written) / float64(c.Meters),
 	})
 }
 
@@ -146,16 +148,27 @@ type usage struct {
 	peak    uint64
 }
 
-// usageOf counts no bytes for a node that has been killed.
 func usageOf(cluster *localcluster.Cluster) (total usage) {
 	for _, node := range cluster.Nodes() {
 		used := node.Usage()
 		total.cpu, total.peak = total.cpu+used.CPU, max(total.peak, used.PeakResident)
-		if process, err := procfs.NewProc(node.PID()); err == nil {
-			if io, err := process.IO(); err == nil {
-				total.written += float64(io.WriteBytes)
-			}
-		}
 	}
+	total.written = bytesWritten(string(cluster.Dir))
 	return total
+}
+
+// bytesWritten reads the counter of a directory's disk, or returns 0. The one in /proc/PID/io is of no use:
+// at each small write to the log it counts a whole folio of the page cache, which may be a megabyte.
+func bytesWritten(dir string) float64 {
+	const sectorsField, sectorBytes = 6, 512
+	var stat unix.Stat_t
+	if unix.Stat(dir, &stat) != nil {
+		return 0
+	}
+	text, err := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(uint64(stat.Dev)), unix.Minor(uint64(stat.Dev)))) //nolint:unconvert // not on every system
+	if err != nil {
+		return 0
+	}
+	sectors, _ := strconv.ParseFloat(strings.Fields(string(text))[sectorsField], 64)
+	return sectors * sectorBytes
 }

@@ -1,32 +1,33 @@
 package control
 
-import "google.golang.org/protobuf/encoding/protowire"
+import (
+	"cmp"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
 
 // These are fields of a Command.
-const enrolField, putField, eraseField, recallField protowire.Number = 1, 4, 70, 160
+const eraseField, recallField protowire.Number = 70, 160
 
-// Borrow decodes into an empty command, as UnmarshalVT does. But the thousands of meters in an
-// import's command go into memory that is used again, so none may be kept past Return.
+// Borrow decodes into an empty command, and undoes Pack. The thousands of meters in an
+// import's command go into memory that is used again, so none may be changed, or kept past Return.
 func (c *Command) Borrow(data []byte) error {
-	for rest := data; c.Op == nil && len(rest) > 0; {
-		field, _, size := protowire.ConsumeField(rest)
-		switch {
-		case size < 0:
-			return protowire.ParseError(size)
-		case field == enrolField:
-			c.Op = &Command_Enrol{Enrol: SessionRefsFromVTPool()}
-		case field == putField:
-			c.Op = &Command_Put{Put: PutFromVTPool()}
-		}
-		rest = rest[size:]
+	err := c.UnmarshalVT(data)
+	if err == nil && len(c.Packed) > 0 {
+		err = c.unpack()
 	}
-	return c.UnmarshalVT(data)
+	if err != nil {
+		c.Op = nil // its lists are not fit to be used again
+	}
+	return err
 }
 
 // Return ends the use of a command that Borrow filled.
 func (c *Command) Return() {
-	c.GetEnrol().ReturnToVTPool()
-	c.GetPut().ReturnToVTPool()
+	if len(c.Packed) > 0 {
+		spareRefs.give(cmp.Or(c.GetEnrol(), c.GetCheckAlone()).GetRefs())
+		spareMeters.give(c.GetPut().GetMeters())
+	}
 	c.Op = nil
 }
 

@@ -192,6 +192,7 @@ type Command struct {
 	//	*Command_Enrol
 	//	*Command_Strike
 	//	*Command_List
+	//	*Command_CheckAlone
 	//	*Command_Unlist
 	//	*Command_Forget
 	//	*Command_Relist
@@ -260,7 +261,9 @@ type Command struct {
 	// On begin_epoch: the shard has missed the end of the one before, which may have been an erasure.
 	MissedEpoch bool `protobuf:"varint,92,opt,name=missed_epoch,json=missedEpoch,proto3" json:"missed_epoch,omitempty"`
 	// On the commands that depend on an archive, in a shard that has one.
-	Exhumed       *Exhumed `protobuf:"bytes,60,opt,name=exhumed,proto3" json:"exhumed,omitempty"`
+	Exhumed *Exhumed `protobuf:"bytes,60,opt,name=exhumed,proto3" json:"exhumed,omitempty"`
+	// From the seventh level on: the operation's list of meters, in the short form that packed.go describes.
+	Packed        []byte `protobuf:"bytes,341,opt,name=packed,proto3" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,6 +327,15 @@ func (x *Command) GetList() *Meters {
 	if x != nil {
 		if x, ok := x.Op.(*Command_List); ok {
 			return x.List
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCheckAlone() *SessionRefs {
+	if x != nil {
+		if x, ok := x.Op.(*Command_CheckAlone); ok {
+			return x.CheckAlone
 		}
 	}
 	return nil
@@ -842,6 +854,13 @@ func (x *Command) GetExhumed() *Exhumed {
 	return nil
 }
 
+func (x *Command) GetPacked() []byte {
+	if x != nil {
+		return x.Packed
+	}
+	return nil
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -857,6 +876,11 @@ type Command_Strike struct {
 
 type Command_List struct {
 	List *Meters `protobuf:"bytes,3,opt,name=list,proto3,oneof"`
+}
+
+type Command_CheckAlone struct {
+	// From the seventh level on: asks which of these are no longer their meters' only sessions. It changes nothing.
+	CheckAlone *SessionRefs `protobuf:"bytes,340,opt,name=check_alone,json=checkAlone,proto3,oneof"`
 }
 
 type Command_Unlist struct {
@@ -1096,6 +1120,8 @@ func (*Command_Enrol) isCommand_Op() {}
 func (*Command_Strike) isCommand_Op() {}
 
 func (*Command_List) isCommand_Op() {}
+
+func (*Command_CheckAlone) isCommand_Op() {}
 
 func (*Command_Unlist) isCommand_Op() {}
 
@@ -3710,6 +3736,10 @@ type Result struct {
 	Error string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// enrol: one for each session.
 	Standings []Standing `protobuf:"varint,3,rep,packed,name=standings,proto3,enum=reweave.control.v1.Standing" json:"standings,omitempty"`
+	// enrol, from the seventh level on: for each session, it is now all that its meter's home lists of it, and is not pending.
+	Alone []bool `protobuf:"varint,340,rep,packed,name=alone,proto3" json:"alone,omitempty"`
+	// check_alone: the meters for which that no longer holds.
+	NotAlone []uint64 `protobuf:"fixed64,341,rep,packed,name=not_alone,json=notAlone,proto3" json:"not_alone,omitempty"`
 	// enrol: the sessions to supersede. strike, list: all, oldest first.
 	// describe: those that are buried. put: those that were left out for a conflict, and are not live.
 	Refs []*SessionRef `protobuf:"bytes,4,rep,name=refs,proto3" json:"refs,omitempty"`
@@ -3831,6 +3861,20 @@ func (x *Result) GetError() string {
 func (x *Result) GetStandings() []Standing {
 	if x != nil {
 		return x.Standings
+	}
+	return nil
+}
+
+func (x *Result) GetAlone() []bool {
+	if x != nil {
+		return x.Alone
+	}
+	return nil
+}
+
+func (x *Result) GetNotAlone() []uint64 {
+	if x != nil {
+		return x.NotAlone
 	}
 	return nil
 }
@@ -4182,11 +4226,13 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\xd8\x19\n" +
+	"feed.proto\x1a\x0etopology.proto\"\xb6\x1a\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
-	"\x04list\x18\x03 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x04list\x129\n" +
+	"\x04list\x18\x03 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x04list\x12C\n" +
+	"\vcheck_alone\x18\xd4\x02 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\n" +
+	"checkAlone\x129\n" +
 	"\x06unlist\x18\x1e \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x06unlist\x129\n" +
 	"\x06forget\x18= \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x06forget\x129\n" +
 	"\x06relist\x18T \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x06relist\x124\n" +
@@ -4253,7 +4299,8 @@ const file_command_proto_rawDesc = "" +
 	"\fsent_unix_ms\x18[ \x01(\x03R\n" +
 	"sentUnixMs\x12!\n" +
 	"\fmissed_epoch\x18\\ \x01(\bR\vmissedEpoch\x125\n" +
-	"\aexhumed\x18< \x01(\v2\x1b.reweave.control.v1.ExhumedR\aexhumedB\x04\n" +
+	"\aexhumed\x18< \x01(\v2\x1b.reweave.control.v1.ExhumedR\aexhumed\x12\x17\n" +
+	"\x06packed\x18\xd5\x02 \x01(\fR\x06packedB\x04\n" +
 	"\x02op\"[\n" +
 	"\tReimports\x12\x1a\n" +
 	"\brecovery\x18\x01 \x01(\rR\brecovery\x122\n" +
@@ -4472,12 +4519,14 @@ const file_command_proto_rawDesc = "" +
 	"\x05began\x18\x05 \x01(\x04R\x05began\"D\n" +
 	"\x06Settle\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
-	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\x83\r\n" +
+	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\xb8\r\n" +
 	"\x06Result\x125\n" +
 	"\x05heard\x18\xb6\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x05heard\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12:\n" +
-	"\tstandings\x18\x03 \x03(\x0e2\x1c.reweave.control.v1.StandingR\tstandings\x122\n" +
+	"\tstandings\x18\x03 \x03(\x0e2\x1c.reweave.control.v1.StandingR\tstandings\x12\x15\n" +
+	"\x05alone\x18\xd4\x02 \x03(\bR\x05alone\x12\x1c\n" +
+	"\tnot_alone\x18\xd5\x02 \x03(\x06R\bnotAlone\x122\n" +
 	"\x04refs\x18\x04 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x04refs\x12\x16\n" +
 	"\x06struck\x18\x05 \x03(\x06R\x06struck\x12+\n" +
 	"\x11may_lack_listings\x18\x96\x01 \x01(\bR\x0fmayLackListings\x12\x1c\n" +
@@ -4606,101 +4655,102 @@ var file_command_proto_depIdxs = []int32{
 	11, // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
 	30, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
 	30, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
-	11, // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
-	11, // 4: reweave.control.v1.Command.forget:type_name -> reweave.control.v1.SessionRefs
-	11, // 5: reweave.control.v1.Command.relist:type_name -> reweave.control.v1.SessionRefs
-	13, // 6: reweave.control.v1.Command.regain:type_name -> reweave.control.v1.Regain
-	12, // 7: reweave.control.v1.Command.census:type_name -> reweave.control.v1.Census
-	14, // 8: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
-	11, // 9: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
-	11, // 10: reweave.control.v1.Command.suspend:type_name -> reweave.control.v1.SessionRefs
-	11, // 11: reweave.control.v1.Command.supersede_suspended:type_name -> reweave.control.v1.SessionRefs
-	15, // 12: reweave.control.v1.Command.configure:type_name -> reweave.control.v1.Configure
-	11, // 13: reweave.control.v1.Command.wake:type_name -> reweave.control.v1.SessionRefs
-	11, // 14: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
-	4,  // 15: reweave.control.v1.Command.note_reimports:type_name -> reweave.control.v1.Reimports
-	11, // 16: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
-	24, // 17: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
-	26, // 18: reweave.control.v1.Command.recall:type_name -> reweave.control.v1.Recall
-	11, // 19: reweave.control.v1.Command.thaw:type_name -> reweave.control.v1.SessionRefs
-	11, // 20: reweave.control.v1.Command.reprieve:type_name -> reweave.control.v1.SessionRefs
-	11, // 21: reweave.control.v1.Command.describe_former:type_name -> reweave.control.v1.SessionRefs
-	11, // 22: reweave.control.v1.Command.note_offers:type_name -> reweave.control.v1.SessionRefs
-	30, // 23: reweave.control.v1.Command.destroy_keys:type_name -> reweave.control.v1.Meters
-	11, // 24: reweave.control.v1.Command.inherit_trouble:type_name -> reweave.control.v1.SessionRefs
-	11, // 25: reweave.control.v1.Command.trouble_passed:type_name -> reweave.control.v1.SessionRefs
-	11, // 26: reweave.control.v1.Command.hear:type_name -> reweave.control.v1.SessionRefs
-	11, // 27: reweave.control.v1.Command.hearings_passed:type_name -> reweave.control.v1.SessionRefs
-	18, // 28: reweave.control.v1.Command.read_ids:type_name -> reweave.control.v1.ReadIDs
-	19, // 29: reweave.control.v1.Command.write_ids:type_name -> reweave.control.v1.WriteIDs
-	38, // 30: reweave.control.v1.Command.count_late:type_name -> reweave.control.v1.LateAnswers
-	31, // 31: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
-	32, // 32: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
-	35, // 33: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
-	36, // 34: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
-	33, // 35: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
-	34, // 36: reweave.control.v1.Command.doubt:type_name -> reweave.control.v1.Doubt
-	21, // 37: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
-	6,  // 38: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
-	23, // 39: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
-	42, // 40: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	43, // 41: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
-	7,  // 42: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
-	5,  // 43: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
-	44, // 44: reweave.control.v1.Command.within:type_name -> reweave.v1.Span
-	8,  // 45: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
-	25, // 46: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
-	9,  // 47: reweave.control.v1.Reimports.refs:type_name -> reweave.control.v1.SessionRef
-	45, // 48: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
-	1,  // 49: reweave.control.v1.Lengths.need:type_name -> reweave.control.v1.Lengths.Need
-	40, // 50: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
-	46, // 51: reweave.control.v1.SessionRef.arrears:type_name -> reweave.v1.Arrears
-	47, // 52: reweave.control.v1.SessionRef.trouble:type_name -> reweave.v1.MeterTrouble
-	10, // 53: reweave.control.v1.SessionRef.hearings:type_name -> reweave.control.v1.Hearing
-	48, // 54: reweave.control.v1.SessionRef.early_silence:type_name -> reweave.v1.Silence
-	9,  // 55: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	45, // 56: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
-	9,  // 57: reweave.control.v1.Regain.refs:type_name -> reweave.control.v1.SessionRef
-	49, // 58: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	48, // 59: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
-	46, // 60: reweave.control.v1.Put.arrears:type_name -> reweave.v1.Arrears
-	47, // 61: reweave.control.v1.Put.troubles:type_name -> reweave.v1.MeterTrouble
-	2,  // 62: reweave.control.v1.Put.as:type_name -> reweave.control.v1.Put.As
-	16, // 63: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
-	9,  // 64: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
-	49, // 65: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
-	49, // 66: reweave.control.v1.SettingsChange.beside:type_name -> reweave.v1.Meter
-	17, // 67: reweave.control.v1.WriteIDs.ids:type_name -> reweave.control.v1.ExternalID
-	17, // 68: reweave.control.v1.WriteIDs.drop_bearers:type_name -> reweave.control.v1.ExternalID
-	17, // 69: reweave.control.v1.WriteIDs.add_bearers:type_name -> reweave.control.v1.ExternalID
-	9,  // 70: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
-	9,  // 71: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
-	22, // 72: reweave.control.v1.Erase.keys:type_name -> reweave.control.v1.ErasedKey
-	49, // 73: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
-	50, // 74: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
-	28, // 75: reweave.control.v1.ColdKeys.former_keys:type_name -> reweave.control.v1.FormerKey
-	9,  // 76: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
-	44, // 77: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	9,  // 78: reweave.control.v1.Result.heard:type_name -> reweave.control.v1.SessionRef
-	0,  // 79: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	9,  // 80: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	51, // 81: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	44, // 82: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	52, // 83: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	53, // 84: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	9,  // 85: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	9,  // 86: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
-	20, // 87: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
-	29, // 88: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
-	17, // 89: reweave.control.v1.Result.external_ids:type_name -> reweave.control.v1.ExternalID
-	22, // 90: reweave.control.v1.Result.erased_keys:type_name -> reweave.control.v1.ErasedKey
-	41, // 91: reweave.control.v1.Result.last_erasures:type_name -> reweave.control.v1.Result.LastErasuresEntry
-	39, // 92: reweave.control.v1.LateAnswers.answers:type_name -> reweave.control.v1.LateAnswer
-	93, // [93:93] is the sub-list for method output_type
-	93, // [93:93] is the sub-list for method input_type
-	93, // [93:93] is the sub-list for extension type_name
-	93, // [93:93] is the sub-list for extension extendee
-	0,  // [0:93] is the sub-list for field type_name
+	11, // 3: reweave.control.v1.Command.check_alone:type_name -> reweave.control.v1.SessionRefs
+	11, // 4: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
+	11, // 5: reweave.control.v1.Command.forget:type_name -> reweave.control.v1.SessionRefs
+	11, // 6: reweave.control.v1.Command.relist:type_name -> reweave.control.v1.SessionRefs
+	13, // 7: reweave.control.v1.Command.regain:type_name -> reweave.control.v1.Regain
+	12, // 8: reweave.control.v1.Command.census:type_name -> reweave.control.v1.Census
+	14, // 9: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
+	11, // 10: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
+	11, // 11: reweave.control.v1.Command.suspend:type_name -> reweave.control.v1.SessionRefs
+	11, // 12: reweave.control.v1.Command.supersede_suspended:type_name -> reweave.control.v1.SessionRefs
+	15, // 13: reweave.control.v1.Command.configure:type_name -> reweave.control.v1.Configure
+	11, // 14: reweave.control.v1.Command.wake:type_name -> reweave.control.v1.SessionRefs
+	11, // 15: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
+	4,  // 16: reweave.control.v1.Command.note_reimports:type_name -> reweave.control.v1.Reimports
+	11, // 17: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
+	24, // 18: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
+	26, // 19: reweave.control.v1.Command.recall:type_name -> reweave.control.v1.Recall
+	11, // 20: reweave.control.v1.Command.thaw:type_name -> reweave.control.v1.SessionRefs
+	11, // 21: reweave.control.v1.Command.reprieve:type_name -> reweave.control.v1.SessionRefs
+	11, // 22: reweave.control.v1.Command.describe_former:type_name -> reweave.control.v1.SessionRefs
+	11, // 23: reweave.control.v1.Command.note_offers:type_name -> reweave.control.v1.SessionRefs
+	30, // 24: reweave.control.v1.Command.destroy_keys:type_name -> reweave.control.v1.Meters
+	11, // 25: reweave.control.v1.Command.inherit_trouble:type_name -> reweave.control.v1.SessionRefs
+	11, // 26: reweave.control.v1.Command.trouble_passed:type_name -> reweave.control.v1.SessionRefs
+	11, // 27: reweave.control.v1.Command.hear:type_name -> reweave.control.v1.SessionRefs
+	11, // 28: reweave.control.v1.Command.hearings_passed:type_name -> reweave.control.v1.SessionRefs
+	18, // 29: reweave.control.v1.Command.read_ids:type_name -> reweave.control.v1.ReadIDs
+	19, // 30: reweave.control.v1.Command.write_ids:type_name -> reweave.control.v1.WriteIDs
+	38, // 31: reweave.control.v1.Command.count_late:type_name -> reweave.control.v1.LateAnswers
+	31, // 32: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
+	32, // 33: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
+	35, // 34: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
+	36, // 35: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
+	33, // 36: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
+	34, // 37: reweave.control.v1.Command.doubt:type_name -> reweave.control.v1.Doubt
+	21, // 38: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
+	6,  // 39: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
+	23, // 40: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
+	42, // 41: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	43, // 42: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	7,  // 43: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
+	5,  // 44: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
+	44, // 45: reweave.control.v1.Command.within:type_name -> reweave.v1.Span
+	8,  // 46: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
+	25, // 47: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
+	9,  // 48: reweave.control.v1.Reimports.refs:type_name -> reweave.control.v1.SessionRef
+	45, // 49: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
+	1,  // 50: reweave.control.v1.Lengths.need:type_name -> reweave.control.v1.Lengths.Need
+	40, // 51: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	46, // 52: reweave.control.v1.SessionRef.arrears:type_name -> reweave.v1.Arrears
+	47, // 53: reweave.control.v1.SessionRef.trouble:type_name -> reweave.v1.MeterTrouble
+	10, // 54: reweave.control.v1.SessionRef.hearings:type_name -> reweave.control.v1.Hearing
+	48, // 55: reweave.control.v1.SessionRef.early_silence:type_name -> reweave.v1.Silence
+	9,  // 56: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
+	45, // 57: reweave.control.v1.Census.home:type_name -> reweave.v1.HashRange
+	9,  // 58: reweave.control.v1.Regain.refs:type_name -> reweave.control.v1.SessionRef
+	49, // 59: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	48, // 60: reweave.control.v1.Put.silences:type_name -> reweave.v1.Silence
+	46, // 61: reweave.control.v1.Put.arrears:type_name -> reweave.v1.Arrears
+	47, // 62: reweave.control.v1.Put.troubles:type_name -> reweave.v1.MeterTrouble
+	2,  // 63: reweave.control.v1.Put.as:type_name -> reweave.control.v1.Put.As
+	16, // 64: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
+	9,  // 65: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
+	49, // 66: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
+	49, // 67: reweave.control.v1.SettingsChange.beside:type_name -> reweave.v1.Meter
+	17, // 68: reweave.control.v1.WriteIDs.ids:type_name -> reweave.control.v1.ExternalID
+	17, // 69: reweave.control.v1.WriteIDs.drop_bearers:type_name -> reweave.control.v1.ExternalID
+	17, // 70: reweave.control.v1.WriteIDs.add_bearers:type_name -> reweave.control.v1.ExternalID
+	9,  // 71: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
+	9,  // 72: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
+	22, // 73: reweave.control.v1.Erase.keys:type_name -> reweave.control.v1.ErasedKey
+	49, // 74: reweave.control.v1.ColdKeys.meter:type_name -> reweave.v1.Meter
+	50, // 75: reweave.control.v1.ColdKeys.sends:type_name -> reweave.v1.Profile
+	28, // 76: reweave.control.v1.ColdKeys.former_keys:type_name -> reweave.control.v1.FormerKey
+	9,  // 77: reweave.control.v1.Former.ref:type_name -> reweave.control.v1.SessionRef
+	44, // 78: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	9,  // 79: reweave.control.v1.Result.heard:type_name -> reweave.control.v1.SessionRef
+	0,  // 80: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	9,  // 81: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	51, // 82: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	44, // 83: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	52, // 84: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	53, // 85: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	9,  // 86: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	9,  // 87: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
+	20, // 88: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
+	29, // 89: reweave.control.v1.Result.former:type_name -> reweave.control.v1.Former
+	17, // 90: reweave.control.v1.Result.external_ids:type_name -> reweave.control.v1.ExternalID
+	22, // 91: reweave.control.v1.Result.erased_keys:type_name -> reweave.control.v1.ErasedKey
+	41, // 92: reweave.control.v1.Result.last_erasures:type_name -> reweave.control.v1.Result.LastErasuresEntry
+	39, // 93: reweave.control.v1.LateAnswers.answers:type_name -> reweave.control.v1.LateAnswer
+	94, // [94:94] is the sub-list for method output_type
+	94, // [94:94] is the sub-list for method input_type
+	94, // [94:94] is the sub-list for extension type_name
+	94, // [94:94] is the sub-list for extension extendee
+	0,  // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -4712,6 +4762,7 @@ func file_command_proto_init() {
 		(*Command_Enrol)(nil),
 		(*Command_Strike)(nil),
 		(*Command_List)(nil),
+		(*Command_CheckAlone)(nil),
 		(*Command_Unlist)(nil),
 		(*Command_Forget)(nil),
 		(*Command_Relist)(nil),

@@ -11,7 +11,6 @@ import (
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
-	sync "sync"
 )
 
 const (
@@ -59,6 +58,15 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if len(m.Packed) > 0 {
+		i -= len(m.Packed)
+		copy(dAtA[i:], m.Packed)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Packed)))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xaa
 	}
 	if m.Within != nil {
 		size, err := m.Within.MarshalToSizedBufferVT(dAtA[:i])
@@ -1440,6 +1448,33 @@ func (m *Command_Doubt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x10
 		i--
 		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_CheckAlone) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_CheckAlone) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.CheckAlone != nil {
+		size, err := m.CheckAlone.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xa2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xa2
 	}
 	return len(dAtA) - i, nil
 }
@@ -3899,6 +3934,32 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.NotAlone) > 0 {
+		for iNdEx := len(m.NotAlone) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NotAlone[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NotAlone)*8))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xaa
+	}
+	if len(m.Alone) > 0 {
+		for iNdEx := len(m.Alone) - 1; iNdEx >= 0; iNdEx-- {
+			i--
+			if m.Alone[iNdEx] {
+				dAtA[i] = 1
+			} else {
+				dAtA[i] = 0
+			}
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Alone)))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.Tried != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Tried))
 		i--
@@ -4424,88 +4485,6 @@ func (m *LateAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-var vtprotoPool_SessionRefs = sync.Pool{
-	New: func() interface{} {
-		return &SessionRefs{}
-	},
-}
-
-func (m *SessionRefs) ResetVT() {
-	if m != nil {
-		for _, mm := range m.Refs {
-			mm.Reset()
-		}
-		f0 := m.Refs[:0]
-		m.Reset()
-		m.Refs = f0
-	}
-}
-func (m *SessionRefs) ReturnToVTPool() {
-	if m != nil {
-		m.ResetVT()
-		vtprotoPool_SessionRefs.Put(m)
-	}
-}
-func SessionRefsFromVTPool() *SessionRefs {
-	return vtprotoPool_SessionRefs.Get().(*SessionRefs)
-}
-
-var vtprotoPool_Put = sync.Pool{
-	New: func() interface{} {
-		return &Put{}
-	},
-}
-
-func (m *Put) ResetVT() {
-	if m != nil {
-		for _, mm := range m.Meters {
-			mm.Reset()
-		}
-		f0 := m.Meters[:0]
-		f1 := m.KeepSettings[:0]
-		f2 := m.KeepType[:0]
-		f3 := m.KeepLength[:0]
-		f4 := m.Replaces[:0]
-		f5 := m.SetInterval[:0]
-		for _, mm := range m.Silences {
-			mm.Reset()
-		}
-		f6 := m.Silences[:0]
-		f7 := m.Mends[:0]
-		for _, mm := range m.Arrears {
-			mm.Reset()
-		}
-		f8 := m.Arrears[:0]
-		for _, mm := range m.Troubles {
-			mm.Reset()
-		}
-		f9 := m.Troubles[:0]
-		f10 := m.Traces[:0]
-		f11 := m.Resumed[:0]
-		m.Reset()
-		m.Meters = f0
-		m.KeepSettings = f1
-		m.KeepType = f2
-		m.KeepLength = f3
-		m.Replaces = f4
-		m.SetInterval = f5
-		m.Silences = f6
-		m.Mends = f7
-		m.Arrears = f8
-		m.Troubles = f9
-		m.Traces = f10
-		m.Resumed = f11
-	}
-}
-func (m *Put) ReturnToVTPool() {
-	if m != nil {
-		m.ResetVT()
-		vtprotoPool_Put.Put(m)
-	}
-}
-func PutFromVTPool() *Put {
-	return vtprotoPool_Put.Get().(*Put)
-}
 func (m *Command) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4546,6 +4525,10 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if m.Within != nil {
 		l = m.Within.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Packed)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5246,6 +5229,20 @@ func (m *Command_Doubt) SizeVT() (n int) {
 	_ = l
 	if m.Doubt != nil {
 		l = m.Doubt.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *Command_CheckAlone) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.CheckAlone != nil {
+		l = m.CheckAlone.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -6329,6 +6326,12 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if m.Tried != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Tried))
+	}
+	if len(m.Alone) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Alone))) + len(m.Alone)*1
+	}
+	if len(m.NotAlone) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.NotAlone)*8)) + len(m.NotAlone)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8656,6 +8659,81 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 340:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckAlone", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Command_CheckAlone); ok {
+				if err := oneof.CheckAlone.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &SessionRefs{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Command_CheckAlone{CheckAlone: v}
+			}
+			iNdEx = postIndex
+		case 341:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Packed", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Packed = append(m.Packed[:0], dAtA[iNdEx:postIndex]...)
+			if m.Packed == nil {
+				m.Packed = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10091,14 +10169,7 @@ func (m *SessionRefs) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if len(m.Refs) == cap(m.Refs) {
-				m.Refs = append(m.Refs, &SessionRef{})
-			} else {
-				m.Refs = m.Refs[:len(m.Refs)+1]
-				if m.Refs[len(m.Refs)-1] == nil {
-					m.Refs[len(m.Refs)-1] = &SessionRef{}
-				}
-			}
+			m.Refs = append(m.Refs, &SessionRef{})
 			if err := m.Refs[len(m.Refs)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -10432,14 +10503,7 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if len(m.Meters) == cap(m.Meters) {
-				m.Meters = append(m.Meters, &api.Meter{})
-			} else {
-				m.Meters = m.Meters[:len(m.Meters)+1]
-				if m.Meters[len(m.Meters)-1] == nil {
-					m.Meters[len(m.Meters)-1] = &api.Meter{}
-				}
-			}
+			m.Meters = append(m.Meters, &api.Meter{})
 			if err := m.Meters[len(m.Meters)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -10490,7 +10554,7 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen
-				if elementCount != 0 && len(m.KeepSettings) == 0 && cap(m.KeepSettings) < elementCount {
+				if elementCount != 0 && len(m.KeepSettings) == 0 {
 					m.KeepSettings = make([]bool, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -10560,7 +10624,7 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen
-				if elementCount != 0 && len(m.KeepType) == 0 && cap(m.KeepType) < elementCount {
+				if elementCount != 0 && len(m.KeepType) == 0 {
 					m.KeepType = make([]bool, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -10630,7 +10694,7 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen
-				if elementCount != 0 && len(m.KeepLength) == 0 && cap(m.KeepLength) < elementCount {
+				if elementCount != 0 && len(m.KeepLength) == 0 {
 					m.KeepLength = make([]bool, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -10700,7 +10764,7 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen
-				if elementCount != 0 && len(m.Replaces) == 0 && cap(m.Replaces) < elementCount {
+				if elementCount != 0 && len(m.Replaces) == 0 {
 					m.Replaces = make([]bool, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -10770,7 +10834,7 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen
-				if elementCount != 0 && len(m.SetInterval) == 0 && cap(m.SetInterval) < elementCount {
+				if elementCount != 0 && len(m.SetInterval) == 0 {
 					m.SetInterval = make([]bool, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -10823,14 +10887,7 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if len(m.Silences) == cap(m.Silences) {
-				m.Silences = append(m.Silences, &api.Silence{})
-			} else {
-				m.Silences = m.Silences[:len(m.Silences)+1]
-				if m.Silences[len(m.Silences)-1] == nil {
-					m.Silences[len(m.Silences)-1] = &api.Silence{}
-				}
-			}
+			m.Silences = append(m.Silences, &api.Silence{})
 			if err := m.Silences[len(m.Silences)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -10881,7 +10938,7 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen
-				if elementCount != 0 && len(m.Mends) == 0 && cap(m.Mends) < elementCount {
+				if elementCount != 0 && len(m.Mends) == 0 {
 					m.Mends = make([]bool, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -10934,14 +10991,7 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if len(m.Arrears) == cap(m.Arrears) {
-				m.Arrears = append(m.Arrears, &api.Arrears{})
-			} else {
-				m.Arrears = m.Arrears[:len(m.Arrears)+1]
-				if m.Arrears[len(m.Arrears)-1] == nil {
-					m.Arrears[len(m.Arrears)-1] = &api.Arrears{}
-				}
-			}
+			m.Arrears = append(m.Arrears, &api.Arrears{})
 			if err := m.Arrears[len(m.Arrears)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -10994,14 +11044,7 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if len(m.Troubles) == cap(m.Troubles) {
-				m.Troubles = append(m.Troubles, &api.MeterTrouble{})
-			} else {
-				m.Troubles = m.Troubles[:len(m.Troubles)+1]
-				if m.Troubles[len(m.Troubles)-1] == nil {
-					m.Troubles[len(m.Troubles)-1] = &api.MeterTrouble{}
-				}
-			}
+			m.Troubles = append(m.Troubles, &api.MeterTrouble{})
 			if err := m.Troubles[len(m.Troubles)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -11084,7 +11127,7 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen
-				if elementCount != 0 && len(m.Resumed) == 0 && cap(m.Resumed) < elementCount {
+				if elementCount != 0 && len(m.Resumed) == 0 {
 					m.Resumed = make([]bool, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -16078,6 +16121,128 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Tried = &v
+		case 340:
+			if wireType == 0 {
+				var v int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Alone = append(m.Alone, bool(v != 0))
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen
+				if elementCount != 0 && len(m.Alone) == 0 {
+					m.Alone = make([]bool, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Alone = append(m.Alone, bool(v != 0))
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Alone", wireType)
+			}
+		case 341:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.NotAlone = append(m.NotAlone, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.NotAlone) == 0 {
+					m.NotAlone = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.NotAlone = append(m.NotAlone, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotAlone", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

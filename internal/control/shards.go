@@ -60,7 +60,7 @@ func (s Shards) WhereLed() Shards {
 // Sorted reports whether a command is for the shard that has some addresses or EUIs. A sealed shard serves only the others.
 func (c *Command) Sorted() bool {
 	switch c.Op.(type) {
-	case *Command_Enrol, *Command_Strike, *Command_List, *Command_Unlist, *Command_Forget, *Command_Regain, *Command_Census, *Command_SurveyLengths,
+	case *Command_Enrol, *Command_Strike, *Command_List, *Command_CheckAlone, *Command_Unlist, *Command_Forget, *Command_Regain, *Command_Census, *Command_SurveyLengths,
 		*Command_Put, *Command_Supersede, *Command_Suspend, *Command_End, *Command_Describe,
 		*Command_Configure, *Command_SupersedeSuspended, *Command_Wake, *Command_Relist,
 		*Command_Reprieve, *Command_DescribeFormer, *Command_NoteOffers, *Command_DestroyKeys, *Command_InheritTrouble, *Command_TroublePassed,
@@ -147,7 +147,7 @@ func Scatter[T any](ctx context.Context, s Shards, items []T, shardOf func(T) in
 	for _, item := range items {
 		number := shardOf(item)
 		if sorted[number] == nil {
-			numbers = append(numbers, number)
+			numbers, sorted[number] = append(numbers, number), make([]T, 0, len(items)/len(sorted)*9/8+1)
 		}
 		sorted[number] = append(sorted[number], item)
 	}

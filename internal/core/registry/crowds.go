@@ -20,8 +20,8 @@ const fewOfOneMeter = 16
 // checkRolls refuses a call that has more than a few sessions of a meter, if those that are listed bring it past the limit.
 func (g Registry) checkRolls(ctx context.Context, meters []*api.Meter) error {
 	var many []uint64
-	inCall := make(map[uint64]int, len(meters))
-	for _, m := range meters {
+	inCall := map[uint64]int{}
+	for _, m := range mayShare(meters, euiOf) {
 		if inCall[m.DevEui]++; inCall[m.DevEui] == fewOfOneMeter+1 {
 			many = append(many, m.DevEui)
 		}

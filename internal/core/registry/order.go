@@ -30,10 +30,20 @@ type Order struct {
 
 type generation struct {
 	changed map[uint64]uint64 // by meter, the reading of the last call
-	latest  uint64            // of those readings
+	// lists are the commands with many meters, which would cost a cache miss each in the map.
+	lists   []changedList
+	listed  int    // meters in them
+	latest  uint64 // of all those readings
 	began   uint64
 	slowest time.Duration // the greatest age of a ticket that was admitted
 }
+
+type changedList struct {
+	reading uint64
+	meters  []uint64 // sorted
+}
+
+const longList = 64 // meters
 
 // A generation lasts twice as long as calls are taking. So memory follows the
 // meters in flight, and an import's calls do not outlive it however many there are.
@@ -76,25 +86,54 @@ func (o *Order) Admit(now uint64, encoded []byte) *control.Result {
 	if len(meters) == 0 {
 		return o.names.admit(now, reading, &command)
 	}
+	slices.Sort(meters)
 	// A reading past now is from another start of this node.
 	if reading < o.floor || reading > now || o.young.overtakes(reading, meters) || o.old.overtakes(reading, meters) {
 		return overtaken
 	}
-	for _, eui := range meters {
-		o.young.changed[eui] = reading
-	}
-	o.young.latest, o.young.slowest = max(o.young.latest, reading), max(o.young.slowest, time.Duration(now-reading))
+	o.young.add(reading, meters)
+	o.young.slowest = max(o.young.slowest, time.Duration(now-reading))
 	return nil
 }
 
-func (g *generation) overtakes(reading uint64, meters []uint64) bool {
-	return g.latest > reading && slices.ContainsFunc(meters, func(eui uint64) bool { return g.changed[eui] > reading })
+func (g *generation) add(reading uint64, sorted []uint64) {
+	g.latest = max(g.latest, reading)
+	if len(sorted) >= longList {
+		g.lists, g.listed = append(g.lists, changedList{reading, sorted}), g.listed+len(sorted)
+		return
+	}
+	for _, eui := range sorted {
+		g.changed[eui] = reading
+	}
+}
+
+func (g *generation) overtakes(reading uint64, sorted []uint64) bool {
+	return g.latest > reading && (slices.ContainsFunc(sorted, func(eui uint64) bool { return g.changed[eui] > reading }) ||
+		slices.ContainsFunc(g.lists, func(l changedList) bool { return l.reading > reading && intersect(l.meters, sorted) }))
+}
+
+func (g *generation) remembered() int { return len(g.changed) + g.listed }
+
+// intersect reports whether two sorted lists have a meter in common. It leaps over long runs of either, which is all that a list in order has.
+func intersect(a, b []uint64) bool {
+	const leap = 8
+	for len(a) > 0 && len(b) > 0 && a[0] != b[0] {
+		if a[0] > b[0] {
+			a, b = b, a
+		}
+		skip := 1
+		if len(a) > leap && a[leap] < b[0] {
+			skip, _ = slices.BinarySearch(a, b[0])
+		}
+		a = a[skip:]
+	}
+	return len(a) > 0 && len(b) > 0
 }
 
 // Forget lets go of old changes. Call it a few times a second.
 func (o *Order) Forget(now uint64) {
 	lasts := min(max(2*o.young.slowest, shortestGeneration), longestGeneration)
-	if time.Duration(now-o.young.began) > lasts && len(o.young.changed)+len(o.old.changed) > alwaysRemembered {
+	if time.Duration(now-o.young.began) > lasts && o.young.remembered()+o.old.remembered() > alwaysRemembered {
 		o.floor, o.old, o.young = max(o.floor, o.old.latest), o.young, generation{changed: map[uint64]uint64{}, began: now}
 	}
 }
@@ -102,6 +141,7 @@ func (o *Order) Forget(now uint64) {
 // changedBy returns the meters that a command may change.
 func changedBy(c *control.Command) []uint64 {
 	euis := slices.Concat(c.GetStrike().GetDevEuis(), c.GetErase().GetDevEuis(), c.GetDestroyKeys().GetDevEuis())
+	euis = slices.Grow(euis, len(c.GetPut().GetMeters())+len(c.GetEnrol().GetRefs()))
 	for _, m := range c.GetPut().GetMeters() {
 		euis = append(euis, m.DevEui)
 	}

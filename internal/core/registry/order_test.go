@@ -134,13 +134,13 @@ func TestALongSlowImportIsNeverRefusedAndThenForgotten(t *testing.T) {
 			t.Fatalf("at %v, a call that took %v was refused", now, age)
 		}
 		order.Forget(uint64(now))
-		most = max(most, len(order.young.changed)+len(order.old.changed))
+		most = max(most, order.young.remembered()+order.old.remembered())
 	}
 	for range 3 {
 		now += 2 * time.Minute
 		order.Forget(uint64(now))
 	}
-	if left := len(order.young.changed) + len(order.old.changed); most > 130_000 || left > alwaysRemembered {
+	if left := order.young.remembered() + order.old.remembered(); most > 130_000 || left > alwaysRemembered {
 		t.Errorf("of 600,000 meters, %d were remembered at once, and %d still are", most, left)
 	}
 	if admits(order, now, time.Minute, euis[0]) || !admits(order, now, now, euis[0]) {

@@ -3,6 +3,7 @@ package registry
 import (
 	"context"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -11,6 +12,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 )
@@ -36,19 +38,43 @@ func (g Registry) check(meters []*api.Meter) error {
 	if err := checkCount(len(meters)); err != nil {
 		return err
 	}
-	ofMeter, atAddress := make(map[uint64]int, len(meters)), make(map[uint32]int, len(meters))
-	for _, m := range meters {
-		if err := checkMeter(m); err != nil {
-			return invalid(m, err)
-		}
+	if err := checkEach(meters, checkMeter); err != nil {
+		return err
+	}
+	ofMeter, atAddress := map[uint64]int{}, map[uint32]int{}
+	for _, m := range mayShare(meters, euiOf) {
 		if ofMeter[m.DevEui]++; ofMeter[m.DevEui] > mostOfOneMeter {
 			return invalid(m, fmt.Errorf("one call has over %d sessions with this EUI", mostOfOneMeter))
 		}
+	}
+	for _, m := range mayShare(meters, addrOf) {
 		if atAddress[m.DevAddr]++; atAddress[m.DevAddr] > mostAtOneAddress {
 			return invalid(m, fmt.Errorf("one call has over %d sessions at its address, %s", mostAtOneAddress, frame.DevAddr(m.DevAddr)))
 		}
 	}
 	return nil
+}
+
+func euiOf(m *api.Meter) uint64  { return m.DevEui }
+func addrOf(m *api.Meter) uint64 { return uint64(m.DevAddr) }
+
+// mayShare returns, in their order, all meters that have the same key as another, and about one in twenty of the rest.
+// A map of those is far cheaper than one of all.
+func mayShare(meters []*api.Meter, key func(*api.Meter) uint64) (some []*api.Meter) {
+	words := uint64(1) << bits.Len(uint(len(meters)/4))
+	seen, twice, places := make([]uint64, words), make([]uint64, words), make([]uint32, len(meters))
+	for i, m := range meters {
+		at := uint32(codec.Mix(key(m)) & (64*words - 1))
+		twice[at/64] |= seen[at/64] & (1 << (at % 64))
+		seen[at/64] |= 1 << (at % 64)
+		places[i] = at
+	}
+	for i, at := range places {
+		if twice[at/64]>>(at%64)&1 == 1 {
+			some = append(some, meters[i])
+		}
+	}
+	return some
 }
 
 func invalid(m *api.Meter, err error) error {
@@ -92,11 +118,7 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 	if err != nil {
 		return nil, err
 	}
-	refs := make([]*control.SessionRef, len(meters))
-	for i, m := range meters {
-		refs[i] = record.RefOf(m)
-		refs[i].Pending = m.Pending
-	}
+	refs := refsOf(meters)
 	if err := g.addLengthsOf(ctx, meters); err != nil {
 		return nil, err
 	}
@@ -147,11 +169,24 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 	return response, nil
 }
 
+func refsOf(meters []*api.Meter) []*control.SessionRef {
+	refs, room := make([]*control.SessionRef, len(meters)), make([]control.SessionRef, len(meters))
+	for i, m := range meters {
+		ref := &room[i]
+		refs[i], ref.DevEui, ref.DevAddr, ref.ShortId, ref.Pending = ref, m.DevEui, m.DevAddr, record.ShortID(record.SessionID(m)), m.Pending
+	}
+	return refs
+}
+
 // tidy unlists the sessions that were refused or are freed, and marks those that are replaced.
 func (g Registry) tidy(ctx context.Context, meters []*api.Meter, listed enrolment, stored storing) error {
 	err := g.unlist(ctx, stored.unlist)
 	if err == nil && len(stored.refused) > 0 { // they replace nothing after all
 		listed, err = g.enrol(ctx, slices.DeleteFunc(listed.refs, stored.leftOut))
+	}
+	all := listed
+	if err == nil {
+		listed, err = g.leaveOutAlone(ctx, all)
 	}
 	if err != nil {
 		return err
@@ -184,7 +219,7 @@ func (g Registry) tidy(ctx context.Context, meters []*api.Meter, listed enrolmen
 	if err := g.passArrears(ctx, rolls, stored.inArrears); err != nil {
 		return err
 	}
-	return g.noteReimports(ctx, listed, rolls)
+	return g.noteReimports(ctx, all, rolls)
 }
 
 func (g Registry) unlist(ctx context.Context, refs []*control.SessionRef) error {
@@ -229,6 +264,7 @@ func partialRefusal(code codes.Code, message string, response *api.PutMetersResp
 type enrolment struct {
 	refs      []*control.SessionRef
 	standings []control.Standing
+	alone     []bool                // for each of refs
 	earlier   []*control.SessionRef // which they replace
 	beside    []*control.SessionRef // which are current where they are pending, or the reverse
 	overtaken []*control.SessionRef // those of refs that a later session has replaced
@@ -243,17 +279,23 @@ func (g Registry) enrol(ctx context.Context, refs []*control.SessionRef) (enrolm
 	for _, home := range homes {
 		e.beside = append(e.beside, home.GetBeside()...)
 	}
+	alone := make([]bool, 0, len(refs))
 	for _, ref := range refs {
 		home := homes[g.homeOf(ref.DevEui)]
 		if err != nil && len(home.GetStandings()) == 0 {
 			continue
 		}
-		standing := home.Standings[0]
+		// A shard that took up the seventh level between two commands has said it of the later sessions only.
+		standing, told := home.Standings[0], len(home.Alone) == len(home.Standings)
+		if alone = append(alone, told && home.Alone[0]); told {
+			home.Alone = home.Alone[1:]
+		}
 		e.refs, e.standings, home.Standings = append(e.refs, ref), append(e.standings, standing), home.Standings[1:]
 		if standing == control.Standing_STANDING_SUPERSEDED {
 			e.overtaken = append(e.overtaken, ref)
 		}
 	}
+	e.noteAlone(alone)
 	return e, err
 }
 

@@ -34,6 +34,7 @@ type cluster struct {
 	newest          lastRecord // of any shard's readings
 	clock           uint64
 	now             time.Duration
+	level           levels.Level
 	left            int
 	failure         error
 }
@@ -41,7 +42,7 @@ type cluster struct {
 func newCluster(shards int) (*cluster, Registry) { return newClusterAt(levels.Newest, shards) }
 
 func newClusterAt(level levels.Level, shards int) (*cluster, Registry) {
-	c := &cluster{left: -1, failure: errors.New("no leader")}
+	c := &cluster{level: level, left: -1, failure: errors.New("no leader")}
 	for range shards {
 		state := shard.New(frame.Default(), &c.newest, noFeed{})
 		c.states, c.leaders = append(c.states, state), append(c.leaders, c.elect(state))
@@ -70,6 +71,9 @@ func (c *cluster) execute(_ context.Context, number int, command *control.Comman
 		return nil, c.failure
 	}
 	c.left--
+	if c.level.Has(levels.ShortImports) {
+		command = command.Pack()
+	}
 	encoded, err := command.MarshalVT()
 	if err != nil {
 		return nil, err

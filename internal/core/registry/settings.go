@@ -160,6 +160,7 @@ func changeToFollow(pending, was *api.SessionInfo, m *api.Meter) *control.Settin
 
 func (g Registry) putCommand(meters []completed) *control.Command {
 	put := &control.Put{Recovering: g.Recovery != 0, OneIn: uint32(g.oneIn(meters[0].DevAddr)), Traces: tracesOf(meters)}
+	put.Meters = make([]*api.Meter, 0, len(meters))
 	for _, m := range meters {
 		put.Meters, put.KeepSettings = append(put.Meters, m.Meter), append(put.KeepSettings, m.noProfile)
 		put.KeepType, put.KeepLength = append(put.KeepType, m.noType), append(put.KeepLength, m.noLength)

@@ -63,7 +63,7 @@ func (g Registry) kinOf(ctx context.Context, meters []*api.Meter, listed enrolme
 	}
 	asked := slices.Clone(listed.beside)
 	for i, m := range meters {
-		if m.NextFcnt > 0 {
+		if m.NextFcnt > 0 && !listed.alone[i] {
 			asked = append(asked, listed.refs[i])
 		}
 	}
@@ -71,7 +71,8 @@ func (g Registry) kinOf(ctx context.Context, meters []*api.Meter, listed enrolme
 	if err != nil {
 		return k, err
 	}
-	k.later = laterSessions(listed.refs, rolls)
+	_, accompanied := listed.byAlone()
+	k.later = laterSessions(accompanied, rolls)
 	withBoth := euisOf(listed.beside)
 	for _, ref := range rolls {
 		if _, both := slices.BinarySearch(withBoth, ref.DevEui); both && ref.Pending {

@@ -18,8 +18,8 @@ func senderOf(m *api.Meter) sender { return sender{m.DevAddr, frame.Key(m.NwkSKe
 
 // checkTwins refuses a call in which two meters are one sender, unless both are in use. Their shard stores such a pair so that neither delivers.
 func checkTwins(meters []*api.Meter) error {
-	first := make(map[sender]*api.Meter, len(meters))
-	for _, m := range meters {
+	first := map[sender]*api.Meter{}
+	for _, m := range mayShare(meters, addrOf) {
 		if other := first[senderOf(m)]; other == nil {
 			first[senderOf(m)] = m
 		} else if other.DevEui != m.DevEui && (!other.InUse || !m.InUse) {

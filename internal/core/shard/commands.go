@@ -27,7 +27,13 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 	}
 	switch op := command.Op.(type) {
 	case *control.Command_Enrol:
-		return l.directory.Enrol(op.Enrol.GetRefs())
+		result := l.directory.Enrol(op.Enrol.GetRefs())
+		if result.Alone != nil && !l.level.Has(levels.ShortImports) { // the next leader might not know check_alone
+			result.Alone = nil
+		}
+		return result
+	case *control.Command_CheckAlone:
+		return &control.Result{NotAlone: l.directory.NotAlone(op.CheckAlone.GetRefs())}
 	case *control.Command_Strike:
 		if op.Strike.GetRemoved() && l.level.Has(levels.StampedRemovals) {
 			for _, eui := range op.Strike.DevEuis {

@@ -158,7 +158,7 @@ func isAboutMeters(command *control.Command) bool {
 // onlyAsks reports whether a command changes nothing.
 func onlyAsks(command *control.Command) bool {
 	switch op := command.Op.(type) {
-	case *control.Command_Census, *control.Command_SurveyLengths, *control.Command_List, *control.Command_Describe, *control.Command_DescribeFormer, *control.Command_ReadIds:
+	case *control.Command_Census, *control.Command_SurveyLengths, *control.Command_List, *control.Command_CheckAlone, *control.Command_Describe, *control.Command_DescribeFormer, *control.Command_ReadIds:
 		return len(command.OtherConsumers) == 0
 	case *control.Command_Erase:
 		return op.Erase.GetOnlyCheck()

@@ -10,6 +10,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/server/intake"
@@ -75,6 +76,9 @@ func (r *Router) Execute(ctx context.Context, group int, command *control.Comman
 	}
 	earliest, _, _ := r.mesh.TimesOfDay()
 	command = command.SentAt(earliest)
+	if levels.Level(r.cfg.Topology().GetLevel()).Has(levels.ShortImports) {
+		command = command.Pack()
+	}
 	var reply []byte
 	served, moved, done := false, false, make(chan struct{})
 	c := call{kind: Execute, body: control.Encode(command), cleared: r.clearance(ctx), done: func(body []byte, ok bool) {

@@ -20,8 +20,9 @@ type Inquiry struct {
 // Inquire returns nil if an encoded command is ready for Execute.
 func (l *Leader) Inquire(encoded []byte) *Inquiry {
 	var command control.Command
+	defer command.Return()
 	spills, coldBatches := l.shard.Archived(), l.shard.Cold.Batches()
-	if spills+coldBatches == 0 || command.UnmarshalVT(encoded) != nil || command.Exhumed != nil {
+	if spills+coldBatches == 0 || command.Borrow(encoded) != nil || command.Exhumed != nil {
 		return nil
 	}
 	if (spills == 0 || !sessions.AsksAboutTombstones(&command)) && (coldBatches == 0 || !command.AsksAboutCold()) {

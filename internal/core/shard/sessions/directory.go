@@ -31,6 +31,7 @@ type Directory struct {
 	counted    bool
 	listed     []listing   // scratch
 	listedRows []table.Row // scratch
+	added      listing     // scratch
 }
 
 // NewDirectory returns an empty one.
@@ -83,8 +84,13 @@ func (l listing) ref() *control.SessionRef {
 
 // listingRows returns a meter's rows in the order of their numbers, which is that of its listings.
 func (s *Directory) listingRows(eui uint64) []table.Row {
-	s.listedRows = slices.AppendSeq(s.listedRows[:0], s.rows.Find(eui))
-	slices.Sort(s.listedRows)
+	s.listedRows = s.listedRows[:0]
+	for r := range s.rows.Find(eui) {
+		s.listedRows = append(s.listedRows, r)
+	}
+	if len(s.listedRows) > 1 {
+		slices.Sort(s.listedRows)
+	}
 	return s.listedRows
 }
 
@@ -182,12 +188,19 @@ func (s *Directory) Enrol(refs []*control.SessionRef) *control.Result {
 	if s.rows.Used()+len(refs) > Most {
 		return ErrFull
 	}
-	result := &control.Result{Standings: make([]control.Standing, len(refs))}
+	alone := make([]bool, len(refs))
+	result := &control.Result{Standings: make([]control.Standing, len(refs)), Alone: alone}
 	for i, ref := range refs {
 		table.WarmAhead(s.rows.Table, refs, i, (*control.SessionRef).GetDevEui)
+		if !ref.Pending && !table.Has(s.rows.Table, ref.DevEui) {
+			s.added = listingOf(ref)
+			s.rows.Add(s.added[:])
+			result.Standings[i], alone[i] = control.Standing_STANDING_ADDED, true
+			continue
+		}
 		r := s.rollOf(ref.DevEui)
 		standing, replaced := r.enter(listingOf(ref), ref.Pending)
-		result.Standings[i] = standing
+		result.Standings[i], alone[i] = standing, !ref.Pending && len(r.confirmed) == 1 && len(r.struck)+len(r.pending) == 0
 		if standing == control.Standing_STANDING_SUPERSEDED {
 			continue
 		}
@@ -202,6 +215,17 @@ func (s *Directory) Enrol(refs []*control.SessionRef) *control.Result {
 		}
 	}
 	return result
+}
+
+// NotAlone returns the meters of those sessions that are not all of their rolls.
+func (s *Directory) NotAlone(refs []*control.SessionRef) (euis []uint64) {
+	for i, ref := range refs {
+		table.WarmAhead(s.rows.Table, refs, i, (*control.SessionRef).GetDevEui)
+		if all := s.listings(ref.DevEui); len(all) != 1 || all[0] != listingOf(ref) {
+			euis = append(euis, ref.DevEui)
+		}
+	}
+	return euis
 }
 
 // enter lists a session, and returns those that it replaces.
@@ -313,6 +337,9 @@ func (s *Directory) List(euis []uint64, strike bool) *control.Result {
 	var all []listing
 	for at, eui := range euis {
 		table.WarmAhead(s.rows.Table, euis, at, func(eui uint64) uint64 { return eui })
+		if !table.Has(s.rows.Table, eui) {
+			continue
+		}
 		r := s.rollOf(eui)
 		all = append(append(append(all[:0], r.struck...), r.confirmed...), r.pending...)
 		for i, l := range all {

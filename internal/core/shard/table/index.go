@@ -107,6 +107,14 @@ func (t *Table) Find(key uint64) iter.Seq[Row] {
 	}
 }
 
+// Has reports whether any row has a key.
+func Has(t *Table, key uint64) bool {
+	for range t.Find(key) {
+		return true
+	}
+	return false
+}
+
 // HashOf returns the low half of the hash of a row's key.
 func (t *Table) HashOf(r Row) uint64 { return uint64(uint32(codec.Mix(t.key(toRead(t, r))))) }
 

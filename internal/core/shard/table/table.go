@@ -126,7 +126,7 @@ func (t *Table) reserve(rows int) {
 	}
 	if old := t.chunks[last]; len(old) < (used+rows)*lastStride(t) {
 		// In small steps, an import would copy every row a dozen times.
-		rush := min(t.rows-t.calmRows, max(used, chunkRows/4))
+		rush := min(3*(t.rows-t.calmRows), chunkRows)
 		t.resizeLast(used + max(rows, t.slack(), rush))
 	}
 }
