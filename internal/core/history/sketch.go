@@ -21,19 +21,21 @@ const (
 // A sketch is the cheap part of a model, for gaps in one range: a single guess for
 // each byte, and the bits that it nearly always gets right.
 type sketch struct {
-	guesses    []guess
-	errors     [][8]float32 // how often each bit of each guess is wrong
-	sure, firm []byte
-	count      int     // of sure bits
-	moving     []uint8 // the bytes with sure bits that do not just stay as they were
-	screen     *sketch // see screenOf
+	guesses []guess
+	errors  [][8]float32 // how often each bit of each guess is wrong
+	sure    []byte
+	// guessErrors is errors for guessAt, which leaves a byte with no sure bit as it was.
+	guessErrors [][8]float32
+	count       int     // of sure bits
+	moving      []uint8 // the bytes with sure bits that do not just stay as they were
+	screen      *sketch // see screenOf
 }
 
 // sketchPeriods is the shortest gap of each sketch, in periods.
 var sketchPeriods = [...]int{1, 2, 3, 5, 9}
 
-// These are how often a sure bit may be wrong, and a firm one.
-const sureError, firmError = 0.2, 0.003
+// sureError is how often a sure bit may be wrong.
+const sureError = 0.2
 
 func sketchFor(periods int) (k int) {
 	for k+1 < len(sketchPeriods) && sketchPeriods[k+1] <= max(periods, -periods) {
@@ -60,17 +62,17 @@ func (m *Model) fitSketches(rows []row, columns []*column) {
 		s := &m.sketches[k]
 		for i, c := range columns {
 			g, errors := c.steadiest(group)
-			var sure, firm byte
+			var sure byte
 			for j, e := range errors {
 				if e < sureError {
 					sure |= 1 << j
 				}
-				if e < firmError {
-					firm |= 1 << j
-				}
 			}
 			s.guesses, s.errors, s.sure = append(s.guesses, g), append(s.errors, errors), append(s.sure, sure)
-			s.count, s.firm = s.count+bits.OnesCount8(sure), append(s.firm, firm)
+			if sure == 0 {
+				errors = [8]float32{0.5, 0.5, 0.5, 0.5, 0.5, 0.5, 0.5, 0.5}
+			}
+			s.count, s.guessErrors = s.count+bits.OnesCount8(sure), append(s.guessErrors, errors)
 			if sure != 0 && g != c.candidates[asItWas].guess {
 				s.moving = append(s.moving, uint8(i))
 			}
@@ -148,12 +150,12 @@ func (s *sketch) wholeLikeness(guessed, got []byte) float64 {
 	return float64(s.count-2*wrong) / math.Sqrt(float64(max(s.count, 1)))
 }
 
-// Guess writes a cheap guess at the reading numbered fcnt to dst, in about 0.2 µs. It returns the bits of
-// it that are hardly ever wrong, which the caller must not change.
-func (m *Model) Guess(dst []byte, t Trace, fcnt uint32) (firm []byte) {
+// Guess writes a cheap guess at the reading numbered fcnt to dst, in about 0.2 µs. It returns how often each
+// bit of it is wrong. That is one of a few slices for each model, and never changes.
+func (m *Model) Guess(dst []byte, t Trace, fcnt uint32) (errors [][8]float32) {
 	var space viewSpace
 	v := unpack(t, space[:])
-	return m.guessAt(dst, &v, t.Gap(fcnt)).firm
+	return m.guessAt(dst, &v, t.Gap(fcnt)).guessErrors
 }
 
 // Likeness compares a decrypted reading, which may be damaged, with the guess for fcnt.

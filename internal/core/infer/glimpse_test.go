@@ -16,8 +16,8 @@ func TestAGlimpseMendsMostCopiesAndIsSeldomWrong(t *testing.T) {
 		model              string
 		leastPercent       int
 	}{
-		{frame.Spread, 40, 1, "bytes", 65}, {frame.Spread, 40, 3, "bytes", 90}, {frame.Lean, 40, 1, "bytes", 55}, {frame.Strong, 40, 1, "symbols", 55},
-		{frame.Lean, 40, 1, "lost-tail", 0}, {frame.Spread, 12, 2, "mixed", 20}, {frame.Spread, frame.MaxReadingLen, 2, "bytes", 70},
+		{frame.Spread, 40, 1, "bytes", 85}, {frame.Spread, 40, 3, "bytes", 95}, {frame.Lean, 40, 1, "bytes", 70}, {frame.Strong, 40, 1, "symbols", 65},
+		{frame.Lean, 40, 1, "lost-tail", 0}, {frame.Spread, 12, 2, "mixed", 85}, {frame.Spread, frame.MaxReadingLen, 2, "bytes", 70},
 	} {
 		var g Glimpser
 		r, right, wrong := newRig(t, c.profile, c.readingLen), 0, 0
@@ -28,17 +28,17 @@ func TestAGlimpseMendsMostCopiesAndIsSeldomWrong(t *testing.T) {
 				continue
 			}
 			switch got := g.Glimpse(sent.copies, m); {
-			case got == nil:
-			case bytes.Equal(got, sent.frame):
+			case got.Frame == nil:
+			case bytes.Equal(got.Frame, sent.frame):
 				right++
-			case !r.layout.Intact(got) || !m.fits(got):
-				t.Fatalf("%+v: %x is not a frame of the sender's", c, got)
-			default:
+			case !r.layout.Intact(got.Frame) || !m.fits(got.Frame):
+				t.Fatalf("%+v: %x is not a frame of the sender's", c, got.Frame)
+			case got.Likely:
 				wrong++
 			}
 		}
 		if 100*right < c.leastPercent*tries || 100*wrong > tries {
-			t.Errorf("%+v: %d were right and %d wrong, of %d", c, right, wrong, tries)
+			t.Errorf("%+v: %d were right and %d wrong yet likely, of %d", c, right, wrong, tries)
 		}
 	}
 }

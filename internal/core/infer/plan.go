@@ -43,6 +43,14 @@ type round struct {
 
 var rounds = [...]round{{16, 2}, {16, 2}, {50, 2}, {150, 6}, {210, 6}, {600, 6}}
 
+// A surprise under a burst adds eight unknowns for each byte. So a lone copy that has few equations to spare without one is
+// hardly ever found with one, and those are most of the copies that get so far. See journal/a-cheaper-search.md.
+const (
+	slackForParts = 2
+	// From longRounds on, surprises are followed only with slackForLongRounds.
+	longRounds, slackForLongRounds = 3, 6
+)
+
 func (d *decoder) done() bool { return d.sure || d.work >= d.limit }
 
 // search runs the rounds of an effort from the given one on.
@@ -63,7 +71,9 @@ func (d *decoder) search(effort repair.Effort, from int) {
 			if r == from {
 				d.sweepAll(v, v.base)
 			}
-			d.follow(v, &rounds[r])
+			if len(d.copies) > 1 || v == d.views[0] || r < longRounds || d.slack() > slackForLongRounds {
+				d.follow(v, &rounds[r])
+			}
 		}
 		d.widen(r, func(base int, helped bool, sent surprises) {
 			if !d.done() && len(d.views) < maxViews {
@@ -83,7 +93,9 @@ func (d *decoder) widen(round int, add func(base int, helped bool, sent surprise
 		case 1:
 			d.wholeSurprises(&d.copies[0], lone)
 		case 2:
-			d.partSurprises(&d.copies[0], lone)
+			if d.slack() > slackForParts {
+				d.partSurprises(&d.copies[0], lone)
+			}
 		}
 		return
 	}
@@ -123,3 +135,6 @@ func (d *decoder) follow(v *view, r *round) {
 		}
 	}
 }
+
+// slack is that of the likeliest damage, if there is no surprise.
+func (d *decoder) slack() float32 { return d.views[0].trails[0].slack }

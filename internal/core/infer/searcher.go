@@ -92,7 +92,10 @@ func (s *Searcher) usual(l *frame.Layout, copies []repair.Copy, m *Match, hints 
 	s.expected = s.decoder.expected
 	// The decoder's odds take the match and its model for granted. If the match is weak, being sure must not hide what the copies show.
 	if m.Certain() && (s.decoder.sure || effort != repair.Quick && (hints.Brief || !s.needsBlind(m))) {
-		return s.out
+		if len(plain) == 0 {
+			return s.out
+		}
+		effort = repair.Quick // which a wrong glance has cut short
 	}
 	if m.Certain() {
 		l, copies = m.Layout, s.withSender(copies, m)
@@ -113,8 +116,8 @@ func (s *Searcher) glance(copies []repair.Copy, m *Match, hints repair.Hints) []
 	if !m.Certain() {
 		return nil
 	}
-	if rebuilt := s.glimpser.Glimpse(copies, m); rebuilt != nil {
-		s.out, s.expected = append(s.out[:0], repair.Candidate{Frame: rebuilt, Likely: true}), s.glimpser.Expected()
+	if rebuilt := s.glimpser.Glimpse(copies, m); rebuilt.Likely {
+		s.out, s.expected = append(s.out[:0], rebuilt), s.glimpser.Expected()
 		return s.out
 	}
 	if s.expected = nil; len(copies) < 2 {

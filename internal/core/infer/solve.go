@@ -100,7 +100,13 @@ func (s *system) pose(c *code, h *heard, doubts []doubt, erased []float32, first
 		s.guess.flip(int(at))
 		target = target.Xor(c.columns[at])
 	}
-	s.target, s.moves, unsorted = target, resize(s.moves, n), unsorted[:n]
+	s.target = target
+	s.order(unsorted[:n])
+}
+
+// order takes the moves, which must cost less than costLimit.
+func (s *system) order(unsorted []move) {
+	s.moves = resize(s.moves, len(unsorted))
 	moves := s.moves
 	var starts [costLimit + 1]uint16
 	for _, m := range unsorted {
@@ -179,14 +185,9 @@ func (s *system) list(first vec, n, keep int) []choice {
 		return choices
 	}
 	var counts [256]uint16
-	p := &s.planes
 	for i := range choices {
 		c := &choices[i]
-		cost := int(c.cost) + costOf(c.pivots.Lo, p[0].Lo, p[1].Lo, p[2].Lo, p[3].Lo)
-		if c.pivots.Hi != 0 {
-			cost += costOf(c.pivots.Hi, p[0].Hi, p[1].Hi, p[2].Hi, p[3].Hi)
-		}
-		c.cost = int32(min(cost, len(counts)-1))
+		c.cost = min(c.cost+s.costOf(c.pivots), int32(len(counts)-1))
 		counts[c.cost]++
 	}
 	most := int32(0)
@@ -202,8 +203,17 @@ func (s *system) list(first vec, n, keep int) []choice {
 	return best
 }
 
-// costOf adds up the costs of a set of pivots, given their binary digits.
-func costOf(set, ones, twos, fours, eights uint64) int {
+// costOf adds up the costs of a set of pivots, in half bits.
+func (s *system) costOf(set vec) int32 {
+	p := &s.planes
+	cost := sumOfPlanes(set.Lo, p[0].Lo, p[1].Lo, p[2].Lo, p[3].Lo)
+	if set.Hi != 0 {
+		cost += sumOfPlanes(set.Hi, p[0].Hi, p[1].Hi, p[2].Hi, p[3].Hi)
+	}
+	return int32(cost)
+}
+
+func sumOfPlanes(set, ones, twos, fours, eights uint64) int {
 	return bits.OnesCount64(set&ones) + 2*bits.OnesCount64(set&twos) + 4*bits.OnesCount64(set&fours) + 8*bits.OnesCount64(set&eights)
 }
 

@@ -13,7 +13,8 @@ type trail struct {
 	sweep
 	number   uint64 // no other trail of the decoder has had it
 	drawn    uint32
-	hopeless bool     // see isHopeless
+	slack    float32  // see slackOf; it is set by the first guess
+	hopeless bool     // its damage has taken too much for the equations
 	covers   []uint64 // for each solve, the set of cells that it settled
 	doubts   []doubt
 	unknown  []float32 // unknown[k] is about how many bits are unknown in the first k cells
@@ -21,6 +22,7 @@ type trail struct {
 
 func (t *trail) begin(number uint64, c *chain, share float32, ratios []float32) {
 	t.run(c, share, ratios)
+	t.slack = 0
 	t.number, t.drawn, t.hopeless, t.covers, t.unknown = number, 0, false, t.covers[:0], t.unknown[:0]
 }
 
@@ -35,7 +37,8 @@ func (t *trail) tieBreak() int {
 func (d *decoder) guess(v *view, t *trail, draws uint32, most float32) {
 	if len(t.covers) == 0 && !t.hopeless {
 		t.doubts = doubtsOf(t.doubts, t.grid, v.wrong)
-		if t.hopeless = d.isHopeless(t); !t.hopeless {
+		t.slack = d.slackOf(t)
+		if t.hopeless = t.slack < -hopelessBy; !t.hopeless {
 			d.solve(v, t, nil, 0)
 		}
 	}
@@ -62,14 +65,14 @@ func (d *decoder) guess(v *view, t *trail, draws uint32, most float32) {
 // hopelessBy is how many more unknowns than equations a trail may expect. A search finds one such frame in hundreds.
 const hopelessBy = 14
 
-// isHopeless reports whether a trail's damage has taken too much for the equations.
-func (d *decoder) isHopeless(t *trail) bool {
+// slackOf returns how many more equations there are than a trail expects unknowns.
+func (d *decoder) slackOf(t *trail) float32 {
 	inside, unknown := t.locate(), float32(0)
 	for _, b := range t.doubts {
 		unknown += inside[b.cell] * (1 - abs(2*b.chance-1))
 	}
 	d.work += d.bits
-	return unknown > float32(d.equations)+hopelessBy
+	return float32(d.equations) - unknown
 }
 
 // unknowns returns about how many bits are unknown in the bursts.

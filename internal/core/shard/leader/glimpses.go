@@ -123,9 +123,11 @@ func (g *glimpses) rebuild(newest damagedCopy) bool {
 	if !m.Certain() {
 		return false
 	}
-	if g.candidate.Frame, g.candidate.Likely = g.glimpser.Glimpse(g.copies, &m), true; g.candidate.Frame == nil {
+	found := g.glimpser.Glimpse(g.copies, &m)
+	if found.Frame == nil {
 		return false
 	}
+	g.candidate.Frame, g.candidate.Likely = found.Frame, found.Likely
 	q := &g.request
 	g.sendersNext = m.Next
 	q.Candidates, q.Reports = append(q.Candidates[:0], &g.candidate), q.Reports[:0]
