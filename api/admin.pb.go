@@ -4647,8 +4647,10 @@ type StationStatus struct {
 	Resending *Resending `protobuf:"bytes,30,opt,name=resending,proto3" json:"resending,omitempty"`
 	// Its agent has a stream here, and has said so in its Spool. In a ClusterStatus, no node then has it as connected.
 	ForwarderSilent bool `protobuf:"varint,31,opt,name=forwarder_silent,json=forwarderSilent,proto3" json:"forwarder_silent,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As of its last report, on whichever nodes.
+	Recent        *RecentReports `protobuf:"bytes,70,opt,name=recent,proto3" json:"recent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StationStatus) Reset() {
@@ -4765,6 +4767,74 @@ func (x *StationStatus) GetForwarderSilent() bool {
 	return false
 }
 
+func (x *StationStatus) GetRecent() *RecentReports {
+	if x != nil {
+		return x.Recent
+	}
+	return nil
+}
+
+// RecentReports are a station's reports of about a minute, or its last 200 or so if those took longer. Older ones weigh less.
+type RecentReports struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reports       float32                `protobuf:"fixed32,1,opt,name=reports,proto3" json:"reports,omitempty"`
+	Damaged       float32                `protobuf:"fixed32,2,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	Seconds       float32                `protobuf:"fixed32,3,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecentReports) Reset() {
+	*x = RecentReports{}
+	mi := &file_admin_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecentReports) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecentReports) ProtoMessage() {}
+
+func (x *RecentReports) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecentReports.ProtoReflect.Descriptor instead.
+func (*RecentReports) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *RecentReports) GetReports() float32 {
+	if x != nil {
+		return x.Reports
+	}
+	return 0
+}
+
+func (x *RecentReports) GetDamaged() float32 {
+	if x != nil {
+		return x.Damaged
+	}
+	return 0
+}
+
+func (x *RecentReports) GetSeconds() float32 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
 // MeterTrouble counts, roughly, a meter's recent transmissions that no station
 // heard cleanly.
 type MeterTrouble struct {
@@ -4782,7 +4852,7 @@ type MeterTrouble struct {
 
 func (x *MeterTrouble) Reset() {
 	*x = MeterTrouble{}
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4794,7 +4864,7 @@ func (x *MeterTrouble) String() string {
 func (*MeterTrouble) ProtoMessage() {}
 
 func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4807,7 +4877,7 @@ func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterTrouble.ProtoReflect.Descriptor instead.
 func (*MeterTrouble) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{47}
+	return file_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *MeterTrouble) GetDevEui() uint64 {
@@ -4867,6 +4937,7 @@ type TopologyChange struct {
 	//	*TopologyChange_Recover
 	//	*TopologyChange_SetBackups
 	//	*TopologyChange_BackedUp
+	//	*TopologyChange_Alarms
 	Change        isTopologyChange_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4874,7 +4945,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_admin_proto_msgTypes[48]
+	mi := &file_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4886,7 +4957,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[48]
+	mi := &file_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4899,7 +4970,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{48}
+	return file_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *TopologyChange) GetChange() isTopologyChange_Change {
@@ -5008,6 +5079,15 @@ func (x *TopologyChange) GetBackedUp() *Backups {
 	return nil
 }
 
+func (x *TopologyChange) GetAlarms() *AlarmChange {
+	if x != nil {
+		if x, ok := x.Change.(*TopologyChange_Alarms); ok {
+			return x.Alarms
+		}
+	}
+	return nil
+}
+
 type isTopologyChange_Change interface {
 	isTopologyChange_Change()
 }
@@ -5063,6 +5143,11 @@ type TopologyChange_BackedUp struct {
 	BackedUp *Backups `protobuf:"bytes,31,opt,name=backed_up,json=backedUp,proto3,oneof"`
 }
 
+type TopologyChange_Alarms struct {
+	// It fails with FAILED_PRECONDITION below format level 7.
+	Alarms *AlarmChange `protobuf:"bytes,70,opt,name=alarms,proto3,oneof"`
+}
+
 func (*TopologyChange_Add) isTopologyChange_Change() {}
 
 func (*TopologyChange_Drain) isTopologyChange_Change() {}
@@ -5085,6 +5170,81 @@ func (*TopologyChange_SetBackups) isTopologyChange_Change() {}
 
 func (*TopologyChange_BackedUp) isTopologyChange_Change() {}
 
+func (*TopologyChange_Alarms) isTopologyChange_Change() {}
+
+// AlarmChange changes Topology.alarms, which may take up to 256 kB.
+type AlarmChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The value 0 brings back the default.
+	Set []*Threshold `protobuf:"bytes,1,rep,name=set,proto3" json:"set,omitempty"`
+	// Each replaces one of the same kind and subject.
+	Acknowledge []*Acknowledgement `protobuf:"bytes,2,rep,name=acknowledge,proto3" json:"acknowledge,omitempty"`
+	// Only the kind and the subject count.
+	Withdraw []*Acknowledgement `protobuf:"bytes,3,rep,name=withdraw,proto3" json:"withdraw,omitempty"`
+	// Acknowledgements that have ended by this time are dropped.
+	NowUnix       int64 `protobuf:"varint,4,opt,name=now_unix,json=nowUnix,proto3" json:"now_unix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AlarmChange) Reset() {
+	*x = AlarmChange{}
+	mi := &file_admin_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AlarmChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AlarmChange) ProtoMessage() {}
+
+func (x *AlarmChange) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AlarmChange.ProtoReflect.Descriptor instead.
+func (*AlarmChange) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *AlarmChange) GetSet() []*Threshold {
+	if x != nil {
+		return x.Set
+	}
+	return nil
+}
+
+func (x *AlarmChange) GetAcknowledge() []*Acknowledgement {
+	if x != nil {
+		return x.Acknowledge
+	}
+	return nil
+}
+
+func (x *AlarmChange) GetWithdraw() []*Acknowledgement {
+	if x != nil {
+		return x.Withdraw
+	}
+	return nil
+}
+
+func (x *AlarmChange) GetNowUnix() int64 {
+	if x != nil {
+		return x.NowUnix
+	}
+	return 0
+}
+
 // RecoveryStep tells a cluster some of what it has forgotten.
 type RecoveryStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5104,7 +5264,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_admin_proto_msgTypes[49]
+	mi := &file_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5116,7 +5276,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[49]
+	mi := &file_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5129,7 +5289,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{49}
+	return file_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RecoveryStep) GetName() uint64 {
@@ -5180,7 +5340,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_admin_proto_msgTypes[50]
+	mi := &file_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5192,7 +5352,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[50]
+	mi := &file_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5205,7 +5365,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{50}
+	return file_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Split) GetShards() []uint32 {
@@ -5226,7 +5386,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_admin_proto_msgTypes[51]
+	mi := &file_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5238,7 +5398,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[51]
+	mi := &file_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5251,7 +5411,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{51}
+	return file_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Replacement) GetOld() uint32 {
@@ -5277,7 +5437,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_admin_proto_msgTypes[52]
+	mi := &file_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5289,7 +5449,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[52]
+	mi := &file_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5302,7 +5462,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{52}
+	return file_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *VouchRequest) GetNodes() []uint32 {
@@ -5320,7 +5480,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_admin_proto_msgTypes[53]
+	mi := &file_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5332,7 +5492,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[53]
+	mi := &file_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5345,7 +5505,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{53}
+	return file_admin_proto_rawDescGZIP(), []int{55}
 }
 
 type DiscardSetAsideRequest struct {
@@ -5357,7 +5517,7 @@ type DiscardSetAsideRequest struct {
 
 func (x *DiscardSetAsideRequest) Reset() {
 	*x = DiscardSetAsideRequest{}
-	mi := &file_admin_proto_msgTypes[54]
+	mi := &file_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5369,7 +5529,7 @@ func (x *DiscardSetAsideRequest) String() string {
 func (*DiscardSetAsideRequest) ProtoMessage() {}
 
 func (x *DiscardSetAsideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[54]
+	mi := &file_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5382,7 +5542,7 @@ func (x *DiscardSetAsideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardSetAsideRequest.ProtoReflect.Descriptor instead.
 func (*DiscardSetAsideRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{54}
+	return file_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *DiscardSetAsideRequest) GetNode() uint32 {
@@ -5400,7 +5560,7 @@ type DiscardSetAsideResponse struct {
 
 func (x *DiscardSetAsideResponse) Reset() {
 	*x = DiscardSetAsideResponse{}
-	mi := &file_admin_proto_msgTypes[55]
+	mi := &file_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5412,7 +5572,7 @@ func (x *DiscardSetAsideResponse) String() string {
 func (*DiscardSetAsideResponse) ProtoMessage() {}
 
 func (x *DiscardSetAsideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[55]
+	mi := &file_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5425,7 +5585,7 @@ func (x *DiscardSetAsideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardSetAsideResponse.ProtoReflect.Descriptor instead.
 func (*DiscardSetAsideResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{55}
+	return file_admin_proto_rawDescGZIP(), []int{57}
 }
 
 type AcceptLossRequest struct {
@@ -5440,7 +5600,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_admin_proto_msgTypes[56]
+	mi := &file_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5452,7 +5612,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[56]
+	mi := &file_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5465,7 +5625,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{56}
+	return file_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *AcceptLossRequest) GetGroups() []uint32 {
@@ -5492,7 +5652,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_admin_proto_msgTypes[57]
+	mi := &file_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5504,7 +5664,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[57]
+	mi := &file_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5517,7 +5677,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{57}
+	return file_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *AcceptLossResponse) GetForced() []uint32 {
@@ -5953,7 +6113,7 @@ const file_admin_proto_rawDesc = "" +
 	"\roldest_needed\x18\x02 \x01(\x04R\foldestNeeded\x12\x1c\n" +
 	"\tconfirmed\x18\x03 \x01(\x04R\tconfirmed\x12\x19\n" +
 	"\bin_doubt\x18\x04 \x01(\x04R\ainDoubt\x12'\n" +
-	"\x0fawaits_settling\x18\x05 \x01(\bR\x0eawaitsSettling\"\xd4\x03\n" +
+	"\x0fawaits_settling\x18\x05 \x01(\bR\x0eawaitsSettling\"\x87\x04\n" +
 	"\rStationStatus\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x06R\astation\x120\n" +
 	"\bposition\x18\x02 \x01(\v2\x14.reweave.v1.PositionR\bposition\x12\x1c\n" +
@@ -5966,14 +6126,19 @@ const file_admin_proto_rawDesc = "" +
 	"\x05spool\x18\x19 \x01(\v2\x11.reweave.v1.SpoolR\x05spool\x12\"\n" +
 	"\rspool_unix_ms\x18\x1a \x01(\x03R\vspoolUnixMs\x123\n" +
 	"\tresending\x18\x1e \x01(\v2\x15.reweave.v1.ResendingR\tresending\x12)\n" +
-	"\x10forwarder_silent\x18\x1f \x01(\bR\x0fforwarderSilent\"\xbf\x01\n" +
+	"\x10forwarder_silent\x18\x1f \x01(\bR\x0fforwarderSilent\x121\n" +
+	"\x06recent\x18F \x01(\v2\x19.reweave.v1.RecentReportsR\x06recent\"]\n" +
+	"\rRecentReports\x12\x18\n" +
+	"\areports\x18\x01 \x01(\x02R\areports\x12\x18\n" +
+	"\adamaged\x18\x02 \x01(\x02R\adamaged\x12\x18\n" +
+	"\aseconds\x18\x03 \x01(\x02R\aseconds\"\xbf\x01\n" +
 	"\fMeterTrouble\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12-\n" +
 	"\aprofile\x18\x03 \x01(\x0e2\x13.reweave.v1.ProfileR\aprofile\x12\x1c\n" +
 	"\trecovered\x18\x04 \x01(\rR\trecovered\x12\x12\n" +
 	"\x04lost\x18\x05 \x01(\rR\x04lost\x12\x1a\n" +
-	"\bcounters\x18\x06 \x01(\rR\bcounters\"\xe2\x03\n" +
+	"\bcounters\x18\x06 \x01(\rR\bcounters\"\x95\x04\n" +
 	"\x0eTopologyChange\x12$\n" +
 	"\x03add\x18\x01 \x01(\v2\x10.reweave.v1.NodeH\x00R\x03add\x12\x16\n" +
 	"\x05drain\x18\x02 \x01(\rH\x00R\x05drain\x12\x18\n" +
@@ -5986,8 +6151,14 @@ const file_admin_proto_rawDesc = "" +
 	"\arecover\x18\x14 \x01(\v2\x18.reweave.v1.RecoveryStepH\x00R\arecover\x126\n" +
 	"\vset_backups\x18\x1e \x01(\v2\x13.reweave.v1.BackupsH\x00R\n" +
 	"setBackups\x122\n" +
-	"\tbacked_up\x18\x1f \x01(\v2\x13.reweave.v1.BackupsH\x00R\bbackedUpB\b\n" +
-	"\x06change\"\xa2\x01\n" +
+	"\tbacked_up\x18\x1f \x01(\v2\x13.reweave.v1.BackupsH\x00R\bbackedUp\x121\n" +
+	"\x06alarms\x18F \x01(\v2\x17.reweave.v1.AlarmChangeH\x00R\x06alarmsB\b\n" +
+	"\x06change\"\xc9\x01\n" +
+	"\vAlarmChange\x12'\n" +
+	"\x03set\x18\x01 \x03(\v2\x15.reweave.v1.ThresholdR\x03set\x12=\n" +
+	"\vacknowledge\x18\x02 \x03(\v2\x1b.reweave.v1.AcknowledgementR\vacknowledge\x127\n" +
+	"\bwithdraw\x18\x03 \x03(\v2\x1b.reweave.v1.AcknowledgementR\bwithdraw\x12\x19\n" +
+	"\bnow_unix\x18\x04 \x01(\x03R\anowUnix\"\xa2\x01\n" +
 	"\fRecoveryStep\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\x06R\x04name\x12\x14\n" +
 	"\x05admit\x18\x02 \x03(\tR\x05admit\x122\n" +
@@ -6060,7 +6231,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_admin_proto_goTypes = []any{
 	(SessionState)(0),               // 0: reweave.v1.SessionState
 	(Resource)(0),                   // 1: reweave.v1.Resource
@@ -6111,156 +6282,165 @@ var file_admin_proto_goTypes = []any{
 	(*ShardTotals)(nil),             // 46: reweave.v1.ShardTotals
 	(*ConsumerLag)(nil),             // 47: reweave.v1.ConsumerLag
 	(*StationStatus)(nil),           // 48: reweave.v1.StationStatus
-	(*MeterTrouble)(nil),            // 49: reweave.v1.MeterTrouble
-	(*TopologyChange)(nil),          // 50: reweave.v1.TopologyChange
-	(*RecoveryStep)(nil),            // 51: reweave.v1.RecoveryStep
-	(*Split)(nil),                   // 52: reweave.v1.Split
-	(*Replacement)(nil),             // 53: reweave.v1.Replacement
-	(*VouchRequest)(nil),            // 54: reweave.v1.VouchRequest
-	(*VouchResponse)(nil),           // 55: reweave.v1.VouchResponse
-	(*DiscardSetAsideRequest)(nil),  // 56: reweave.v1.DiscardSetAsideRequest
-	(*DiscardSetAsideResponse)(nil), // 57: reweave.v1.DiscardSetAsideResponse
-	(*AcceptLossRequest)(nil),       // 58: reweave.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),      // 59: reweave.v1.AcceptLossResponse
-	nil,                             // 60: reweave.v1.PutMetersResponse.LastErasuresEntry
-	nil,                             // 61: reweave.v1.Trend.StalledSEntry
-	(Profile)(0),                    // 62: reweave.v1.Profile
-	(*Tag)(nil),                     // 63: reweave.v1.Tag
-	(*Labels)(nil),                  // 64: reweave.v1.Labels
-	(*Reading)(nil),                 // 65: reweave.v1.Reading
-	(*Verdict)(nil),                 // 66: reweave.v1.Verdict
-	(*Forgotten)(nil),               // 67: reweave.v1.Forgotten
-	(*Topology)(nil),                // 68: reweave.v1.Topology
-	(*Forwarder)(nil),               // 69: reweave.v1.Forwarder
-	(Reason)(0),                     // 70: reweave.v1.Reason
-	(*PayloadLooks)(nil),            // 71: reweave.v1.PayloadLooks
-	(*Position)(nil),                // 72: reweave.v1.Position
-	(*Spool)(nil),                   // 73: reweave.v1.Spool
-	(*Resending)(nil),               // 74: reweave.v1.Resending
-	(*Node)(nil),                    // 75: reweave.v1.Node
-	(*Revocation)(nil),              // 76: reweave.v1.Revocation
-	(*Backups)(nil),                 // 77: reweave.v1.Backups
-	(*NamedCount)(nil),              // 78: reweave.v1.NamedCount
-	(*CorrectReadingsRequest)(nil),  // 79: reweave.v1.CorrectReadingsRequest
-	(*AccountsRequest)(nil),         // 80: reweave.v1.AccountsRequest
-	(*Corrections)(nil),             // 81: reweave.v1.Corrections
-	(*Accounts)(nil),                // 82: reweave.v1.Accounts
+	(*RecentReports)(nil),           // 49: reweave.v1.RecentReports
+	(*MeterTrouble)(nil),            // 50: reweave.v1.MeterTrouble
+	(*TopologyChange)(nil),          // 51: reweave.v1.TopologyChange
+	(*AlarmChange)(nil),             // 52: reweave.v1.AlarmChange
+	(*RecoveryStep)(nil),            // 53: reweave.v1.RecoveryStep
+	(*Split)(nil),                   // 54: reweave.v1.Split
+	(*Replacement)(nil),             // 55: reweave.v1.Replacement
+	(*VouchRequest)(nil),            // 56: reweave.v1.VouchRequest
+	(*VouchResponse)(nil),           // 57: reweave.v1.VouchResponse
+	(*DiscardSetAsideRequest)(nil),  // 58: reweave.v1.DiscardSetAsideRequest
+	(*DiscardSetAsideResponse)(nil), // 59: reweave.v1.DiscardSetAsideResponse
+	(*AcceptLossRequest)(nil),       // 60: reweave.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),      // 61: reweave.v1.AcceptLossResponse
+	nil,                             // 62: reweave.v1.PutMetersResponse.LastErasuresEntry
+	nil,                             // 63: reweave.v1.Trend.StalledSEntry
+	(Profile)(0),                    // 64: reweave.v1.Profile
+	(*Tag)(nil),                     // 65: reweave.v1.Tag
+	(*Labels)(nil),                  // 66: reweave.v1.Labels
+	(*Reading)(nil),                 // 67: reweave.v1.Reading
+	(*Verdict)(nil),                 // 68: reweave.v1.Verdict
+	(*Forgotten)(nil),               // 69: reweave.v1.Forgotten
+	(*Topology)(nil),                // 70: reweave.v1.Topology
+	(*Forwarder)(nil),               // 71: reweave.v1.Forwarder
+	(Reason)(0),                     // 72: reweave.v1.Reason
+	(*PayloadLooks)(nil),            // 73: reweave.v1.PayloadLooks
+	(*Position)(nil),                // 74: reweave.v1.Position
+	(*Spool)(nil),                   // 75: reweave.v1.Spool
+	(*Resending)(nil),               // 76: reweave.v1.Resending
+	(*Node)(nil),                    // 77: reweave.v1.Node
+	(*Revocation)(nil),              // 78: reweave.v1.Revocation
+	(*Backups)(nil),                 // 79: reweave.v1.Backups
+	(*Threshold)(nil),               // 80: reweave.v1.Threshold
+	(*Acknowledgement)(nil),         // 81: reweave.v1.Acknowledgement
+	(*NamedCount)(nil),              // 82: reweave.v1.NamedCount
+	(*CorrectReadingsRequest)(nil),  // 83: reweave.v1.CorrectReadingsRequest
+	(*AccountsRequest)(nil),         // 84: reweave.v1.AccountsRequest
+	(*Corrections)(nil),             // 85: reweave.v1.Corrections
+	(*Accounts)(nil),                // 86: reweave.v1.Accounts
 }
 var file_admin_proto_depIdxs = []int32{
-	62, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
+	64, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
 	9,  // 1: reweave.v1.Meter.other_formats:type_name -> reweave.v1.UplinkFormat
-	63, // 2: reweave.v1.Meter.tags:type_name -> reweave.v1.Tag
+	65, // 2: reweave.v1.Meter.tags:type_name -> reweave.v1.Tag
 	3,  // 3: reweave.v1.Meter.app_s_key_since:type_name -> reweave.v1.KeyChange
-	64, // 4: reweave.v1.MeterLabels.labels:type_name -> reweave.v1.Labels
+	66, // 4: reweave.v1.MeterLabels.labels:type_name -> reweave.v1.Labels
 	22, // 5: reweave.v1.FoundMeters.meters:type_name -> reweave.v1.MeterInfo
 	2,  // 6: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
 	15, // 7: reweave.v1.PutMetersResponse.conflicts:type_name -> reweave.v1.KeyConflict
 	14, // 8: reweave.v1.PutMetersResponse.mixed_keys:type_name -> reweave.v1.MixedKeys
-	60, // 9: reweave.v1.PutMetersResponse.last_erasures:type_name -> reweave.v1.PutMetersResponse.LastErasuresEntry
+	62, // 9: reweave.v1.PutMetersResponse.last_erasures:type_name -> reweave.v1.PutMetersResponse.LastErasuresEntry
 	2,  // 10: reweave.v1.RemoveMetersRequest.sessions:type_name -> reweave.v1.Meter
 	20, // 11: reweave.v1.KeptPage.addresses:type_name -> reweave.v1.KeptAddress
 	23, // 12: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
-	63, // 13: reweave.v1.MeterInfo.tags:type_name -> reweave.v1.Tag
-	62, // 14: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
+	65, // 13: reweave.v1.MeterInfo.tags:type_name -> reweave.v1.Tag
+	64, // 14: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
 	0,  // 15: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
 	9,  // 16: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
-	62, // 17: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
+	64, // 17: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
 	25, // 18: reweave.v1.SessionInfo.silence:type_name -> reweave.v1.Silence
-	49, // 19: reweave.v1.SessionInfo.trouble:type_name -> reweave.v1.MeterTrouble
+	50, // 19: reweave.v1.SessionInfo.trouble:type_name -> reweave.v1.MeterTrouble
 	24, // 20: reweave.v1.SessionInfo.arrears:type_name -> reweave.v1.Arrears
 	22, // 21: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
-	65, // 22: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
-	66, // 23: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
-	65, // 24: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
+	67, // 22: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
+	68, // 23: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
+	67, // 24: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
 	22, // 25: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
-	65, // 26: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
-	66, // 27: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
-	65, // 28: reweave.v1.MeterHistory.later:type_name -> reweave.v1.Reading
-	67, // 29: reweave.v1.MeterHistory.forgotten:type_name -> reweave.v1.Forgotten
-	49, // 30: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
+	67, // 26: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
+	68, // 27: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
+	67, // 28: reweave.v1.MeterHistory.later:type_name -> reweave.v1.Reading
+	69, // 29: reweave.v1.MeterHistory.forgotten:type_name -> reweave.v1.Forgotten
+	50, // 30: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
 	32, // 31: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
 	23, // 32: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
-	49, // 33: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
-	68, // 34: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
+	50, // 33: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
+	70, // 34: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
 	35, // 35: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
 	38, // 36: reweave.v1.NodeStatus.slow:type_name -> reweave.v1.SlowNode
 	37, // 37: reweave.v1.NodeStatus.pace:type_name -> reweave.v1.Pace
 	44, // 38: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
 	48, // 39: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
-	49, // 40: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
-	65, // 41: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
+	50, // 40: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
+	67, // 41: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
 	42, // 42: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
 	41, // 43: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
 	40, // 44: reweave.v1.NodeStatus.troubled_meters:type_name -> reweave.v1.TroubledMeter
 	39, // 45: reweave.v1.NodeStatus.second_pass:type_name -> reweave.v1.SecondPassStatus
-	69, // 46: reweave.v1.NodeStatus.forwarders:type_name -> reweave.v1.Forwarder
+	71, // 46: reweave.v1.NodeStatus.forwarders:type_name -> reweave.v1.Forwarder
 	1,  // 47: reweave.v1.Relief.cause:type_name -> reweave.v1.Resource
 	36, // 48: reweave.v1.Pace.relief:type_name -> reweave.v1.Relief
 	36, // 49: reweave.v1.SlowNode.relief:type_name -> reweave.v1.Relief
-	70, // 50: reweave.v1.TroubledMeter.reason:type_name -> reweave.v1.Reason
+	72, // 50: reweave.v1.TroubledMeter.reason:type_name -> reweave.v1.Reason
 	43, // 51: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
 	46, // 52: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
 	47, // 53: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
 	45, // 54: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
-	71, // 55: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
-	61, // 56: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
+	73, // 55: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
+	63, // 56: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
 	15, // 57: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
-	72, // 58: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
-	73, // 59: reweave.v1.StationStatus.spool:type_name -> reweave.v1.Spool
-	74, // 60: reweave.v1.StationStatus.resending:type_name -> reweave.v1.Resending
-	62, // 61: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
-	75, // 62: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
-	53, // 63: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
-	76, // 64: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
-	52, // 65: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
-	51, // 66: reweave.v1.TopologyChange.recover:type_name -> reweave.v1.RecoveryStep
-	77, // 67: reweave.v1.TopologyChange.set_backups:type_name -> reweave.v1.Backups
-	77, // 68: reweave.v1.TopologyChange.backed_up:type_name -> reweave.v1.Backups
-	78, // 69: reweave.v1.RecoveryStep.imported:type_name -> reweave.v1.NamedCount
-	75, // 70: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
-	10, // 71: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
-	12, // 72: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
-	12, // 73: reweave.v1.Admin.ConfigureMeters:input_type -> reweave.v1.PutMetersRequest
-	16, // 74: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
-	16, // 75: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
-	21, // 76: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
-	5,  // 77: reweave.v1.Admin.FindMeters:input_type -> reweave.v1.FindMetersRequest
-	6,  // 78: reweave.v1.Admin.GetLabels:input_type -> reweave.v1.GetLabelsRequest
-	26, // 79: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
-	28, // 80: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
-	79, // 81: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
-	30, // 82: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
-	18, // 83: reweave.v1.Admin.ListKept:input_type -> reweave.v1.ListKeptRequest
-	80, // 84: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
-	33, // 85: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
-	50, // 86: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
-	58, // 87: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
-	54, // 88: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
-	56, // 89: reweave.v1.Admin.DiscardSetAside:input_type -> reweave.v1.DiscardSetAsideRequest
-	11, // 90: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
-	13, // 91: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
-	4,  // 92: reweave.v1.Admin.ConfigureMeters:output_type -> reweave.v1.ConfigureMetersResponse
-	17, // 93: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
-	17, // 94: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
-	22, // 95: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
-	8,  // 96: reweave.v1.Admin.FindMeters:output_type -> reweave.v1.FoundMeters
-	7,  // 97: reweave.v1.Admin.GetLabels:output_type -> reweave.v1.MeterLabels
-	27, // 98: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
-	29, // 99: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
-	81, // 100: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
-	31, // 101: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
-	19, // 102: reweave.v1.Admin.ListKept:output_type -> reweave.v1.KeptPage
-	82, // 103: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
-	34, // 104: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
-	68, // 105: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
-	59, // 106: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
-	55, // 107: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
-	57, // 108: reweave.v1.Admin.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
-	90, // [90:109] is the sub-list for method output_type
-	71, // [71:90] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	74, // 58: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
+	75, // 59: reweave.v1.StationStatus.spool:type_name -> reweave.v1.Spool
+	76, // 60: reweave.v1.StationStatus.resending:type_name -> reweave.v1.Resending
+	49, // 61: reweave.v1.StationStatus.recent:type_name -> reweave.v1.RecentReports
+	64, // 62: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
+	77, // 63: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
+	55, // 64: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
+	78, // 65: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
+	54, // 66: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
+	53, // 67: reweave.v1.TopologyChange.recover:type_name -> reweave.v1.RecoveryStep
+	79, // 68: reweave.v1.TopologyChange.set_backups:type_name -> reweave.v1.Backups
+	79, // 69: reweave.v1.TopologyChange.backed_up:type_name -> reweave.v1.Backups
+	52, // 70: reweave.v1.TopologyChange.alarms:type_name -> reweave.v1.AlarmChange
+	80, // 71: reweave.v1.AlarmChange.set:type_name -> reweave.v1.Threshold
+	81, // 72: reweave.v1.AlarmChange.acknowledge:type_name -> reweave.v1.Acknowledgement
+	81, // 73: reweave.v1.AlarmChange.withdraw:type_name -> reweave.v1.Acknowledgement
+	82, // 74: reweave.v1.RecoveryStep.imported:type_name -> reweave.v1.NamedCount
+	77, // 75: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
+	10, // 76: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
+	12, // 77: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
+	12, // 78: reweave.v1.Admin.ConfigureMeters:input_type -> reweave.v1.PutMetersRequest
+	16, // 79: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
+	16, // 80: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
+	21, // 81: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
+	5,  // 82: reweave.v1.Admin.FindMeters:input_type -> reweave.v1.FindMetersRequest
+	6,  // 83: reweave.v1.Admin.GetLabels:input_type -> reweave.v1.GetLabelsRequest
+	26, // 84: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
+	28, // 85: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
+	83, // 86: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
+	30, // 87: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
+	18, // 88: reweave.v1.Admin.ListKept:input_type -> reweave.v1.ListKeptRequest
+	84, // 89: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
+	33, // 90: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
+	51, // 91: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
+	60, // 92: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
+	56, // 93: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
+	58, // 94: reweave.v1.Admin.DiscardSetAside:input_type -> reweave.v1.DiscardSetAsideRequest
+	11, // 95: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
+	13, // 96: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
+	4,  // 97: reweave.v1.Admin.ConfigureMeters:output_type -> reweave.v1.ConfigureMetersResponse
+	17, // 98: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
+	17, // 99: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
+	22, // 100: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
+	8,  // 101: reweave.v1.Admin.FindMeters:output_type -> reweave.v1.FoundMeters
+	7,  // 102: reweave.v1.Admin.GetLabels:output_type -> reweave.v1.MeterLabels
+	27, // 103: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
+	29, // 104: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
+	85, // 105: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
+	31, // 106: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
+	19, // 107: reweave.v1.Admin.ListKept:output_type -> reweave.v1.KeptPage
+	86, // 108: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
+	34, // 109: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
+	70, // 110: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
+	61, // 111: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
+	57, // 112: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
+	59, // 113: reweave.v1.Admin.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
+	95, // [95:114] is the sub-list for method output_type
+	76, // [76:95] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -6282,7 +6462,7 @@ func file_admin_proto_init() {
 	file_admin_proto_msgTypes[22].OneofWrappers = []any{}
 	file_admin_proto_msgTypes[33].OneofWrappers = []any{}
 	file_admin_proto_msgTypes[43].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[48].OneofWrappers = []any{
+	file_admin_proto_msgTypes[49].OneofWrappers = []any{
 		(*TopologyChange_Add)(nil),
 		(*TopologyChange_Drain)(nil),
 		(*TopologyChange_Remove)(nil),
@@ -6294,6 +6474,7 @@ func file_admin_proto_init() {
 		(*TopologyChange_Recover)(nil),
 		(*TopologyChange_SetBackups)(nil),
 		(*TopologyChange_BackedUp)(nil),
+		(*TopologyChange_Alarms)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -6301,7 +6482,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   60,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -172,7 +172,9 @@ type Topology struct {
 	// Oldest first. That of an accepted loss is only in its history until it first changes. Consumers do not get them.
 	Recoveries []*Recovery `protobuf:"bytes,20,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	// Absent unless backups are scheduled. Consumers do not get it.
-	Backups       *Backups `protobuf:"bytes,30,opt,name=backups,proto3" json:"backups,omitempty"`
+	Backups *Backups `protobuf:"bytes,30,opt,name=backups,proto3" json:"backups,omitempty"`
+	// Absent until an operator changes one. Consumers do not get it.
+	Alarms        *Alarms `protobuf:"bytes,70,opt,name=alarms,proto3" json:"alarms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +314,192 @@ func (x *Topology) GetBackups() *Backups {
 	return nil
 }
 
+func (x *Topology) GetAlarms() *Alarms {
+	if x != nil {
+		return x.Alarms
+	}
+	return nil
+}
+
+// Alarms is what operators have said of the problems that a status can show. docs/monitoring.md lists their kinds.
+type Alarms struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Both are sorted.
+	Thresholds       []*Threshold       `protobuf:"bytes,1,rep,name=thresholds,proto3" json:"thresholds,omitempty"`
+	Acknowledgements []*Acknowledgement `protobuf:"bytes,2,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Alarms) Reset() {
+	*x = Alarms{}
+	mi := &file_topology_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Alarms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Alarms) ProtoMessage() {}
+
+func (x *Alarms) ProtoReflect() protoreflect.Message {
+	mi := &file_topology_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Alarms.ProtoReflect.Descriptor instead.
+func (*Alarms) Descriptor() ([]byte, []int) {
+	return file_topology_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Alarms) GetThresholds() []*Threshold {
+	if x != nil {
+		return x.Thresholds
+	}
+	return nil
+}
+
+func (x *Alarms) GetAcknowledgements() []*Acknowledgement {
+	if x != nil {
+		return x.Acknowledgements
+	}
+	return nil
+}
+
+// Threshold replaces the default from which a kind of problem is raised.
+type Threshold struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// Seconds, or a share. One outside the kind's range counts as the nearest within it.
+	Value         float64 `protobuf:"fixed64,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Threshold) Reset() {
+	*x = Threshold{}
+	mi := &file_topology_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Threshold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Threshold) ProtoMessage() {}
+
+func (x *Threshold) ProtoReflect() protoreflect.Message {
+	mi := &file_topology_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Threshold.ProtoReflect.Descriptor instead.
+func (*Threshold) Descriptor() ([]byte, []int) {
+	return file_topology_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Threshold) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Threshold) GetValue() float64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
+// Acknowledgement keeps a problem from raising an alarm.
+type Acknowledgement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// A station's EUI or a consumer's name. If empty, it covers the whole kind.
+	Subject string `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	// 0 is for good. A problem of lost data is covered only in the last seven days before this time, and so never for good.
+	UntilUnix     int64  `protobuf:"varint,3,opt,name=until_unix,json=untilUnix,proto3" json:"until_unix,omitempty"`
+	Note          string `protobuf:"bytes,4,opt,name=note,proto3" json:"note,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Acknowledgement) Reset() {
+	*x = Acknowledgement{}
+	mi := &file_topology_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Acknowledgement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Acknowledgement) ProtoMessage() {}
+
+func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
+	mi := &file_topology_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
+func (*Acknowledgement) Descriptor() ([]byte, []int) {
+	return file_topology_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Acknowledgement) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Acknowledgement) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Acknowledgement) GetUntilUnix() int64 {
+	if x != nil {
+		return x.UntilUnix
+	}
+	return 0
+}
+
+func (x *Acknowledgement) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
 // Backups is what a cluster knows of its scheduled backups.
 type Backups struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -333,7 +521,7 @@ type Backups struct {
 
 func (x *Backups) Reset() {
 	*x = Backups{}
-	mi := &file_topology_proto_msgTypes[1]
+	mi := &file_topology_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +533,7 @@ func (x *Backups) String() string {
 func (*Backups) ProtoMessage() {}
 
 func (x *Backups) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[1]
+	mi := &file_topology_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +546,7 @@ func (x *Backups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backups.ProtoReflect.Descriptor instead.
 func (*Backups) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{1}
+	return file_topology_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Backups) GetPlace() uint64 {
@@ -437,7 +625,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_topology_proto_msgTypes[2]
+	mi := &file_topology_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +637,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[2]
+	mi := &file_topology_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +650,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{2}
+	return file_topology_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *History) GetName() uint64 {
@@ -533,7 +721,7 @@ type ForeignOffsets struct {
 
 func (x *ForeignOffsets) Reset() {
 	*x = ForeignOffsets{}
-	mi := &file_topology_proto_msgTypes[3]
+	mi := &file_topology_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +733,7 @@ func (x *ForeignOffsets) String() string {
 func (*ForeignOffsets) ProtoMessage() {}
 
 func (x *ForeignOffsets) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[3]
+	mi := &file_topology_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +746,7 @@ func (x *ForeignOffsets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForeignOffsets.ProtoReflect.Descriptor instead.
 func (*ForeignOffsets) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{3}
+	return file_topology_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ForeignOffsets) GetShard() uint32 {
@@ -613,7 +801,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_topology_proto_msgTypes[4]
+	mi := &file_topology_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +813,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[4]
+	mi := &file_topology_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +826,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{4}
+	return file_topology_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Recovery) GetName() uint64 {
@@ -728,7 +916,7 @@ type NamedCount struct {
 
 func (x *NamedCount) Reset() {
 	*x = NamedCount{}
-	mi := &file_topology_proto_msgTypes[5]
+	mi := &file_topology_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +928,7 @@ func (x *NamedCount) String() string {
 func (*NamedCount) ProtoMessage() {}
 
 func (x *NamedCount) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[5]
+	mi := &file_topology_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +941,7 @@ func (x *NamedCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedCount.ProtoReflect.Descriptor instead.
 func (*NamedCount) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{5}
+	return file_topology_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NamedCount) GetName() string {
@@ -789,7 +977,7 @@ type Forgotten struct {
 
 func (x *Forgotten) Reset() {
 	*x = Forgotten{}
-	mi := &file_topology_proto_msgTypes[6]
+	mi := &file_topology_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +989,7 @@ func (x *Forgotten) String() string {
 func (*Forgotten) ProtoMessage() {}
 
 func (x *Forgotten) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[6]
+	mi := &file_topology_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +1002,7 @@ func (x *Forgotten) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forgotten.ProtoReflect.Descriptor instead.
 func (*Forgotten) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{6}
+	return file_topology_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Forgotten) GetFromUnixMs() int64 {
@@ -870,7 +1058,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_topology_proto_msgTypes[7]
+	mi := &file_topology_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +1070,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[7]
+	mi := &file_topology_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +1083,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{7}
+	return file_topology_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Witness) GetConsumer() string {
@@ -928,7 +1116,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_topology_proto_msgTypes[8]
+	mi := &file_topology_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1128,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[8]
+	mi := &file_topology_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1141,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{8}
+	return file_topology_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Node) GetId() uint32 {
@@ -1011,7 +1199,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_topology_proto_msgTypes[9]
+	mi := &file_topology_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1211,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[9]
+	mi := &file_topology_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1224,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{9}
+	return file_topology_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Placement) GetNodes() []uint32 {
@@ -1092,7 +1280,7 @@ type HashRange struct {
 
 func (x *HashRange) Reset() {
 	*x = HashRange{}
-	mi := &file_topology_proto_msgTypes[10]
+	mi := &file_topology_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1292,7 @@ func (x *HashRange) String() string {
 func (*HashRange) ProtoMessage() {}
 
 func (x *HashRange) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[10]
+	mi := &file_topology_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1305,7 @@ func (x *HashRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRange.ProtoReflect.Descriptor instead.
 func (*HashRange) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{10}
+	return file_topology_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HashRange) GetPart() uint32 {
@@ -1149,7 +1337,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_topology_proto_msgTypes[11]
+	mi := &file_topology_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1349,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[11]
+	mi := &file_topology_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1362,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{11}
+	return file_topology_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Revocation) GetSerial() string {
@@ -1203,7 +1391,7 @@ var File_topology_proto protoreflect.FileDescriptor
 const file_topology_proto_rawDesc = "" +
 	"\n" +
 	"\x0etopology.proto\x12\n" +
-	"reweave.v1\"\x80\x05\n" +
+	"reweave.v1\"\xac\x05\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
 	"\rreading_bytes\x18\x02 \x01(\rR\freadingBytes\x12&\n" +
@@ -1223,7 +1411,22 @@ const file_topology_proto_rawDesc = "" +
 	"\n" +
 	"recoveries\x18\x14 \x03(\v2\x14.reweave.v1.RecoveryR\n" +
 	"recoveries\x12-\n" +
-	"\abackups\x18\x1e \x01(\v2\x13.reweave.v1.BackupsR\abackups\"\xe4\x01\n" +
+	"\abackups\x18\x1e \x01(\v2\x13.reweave.v1.BackupsR\abackups\x12*\n" +
+	"\x06alarms\x18F \x01(\v2\x12.reweave.v1.AlarmsR\x06alarms\"\x88\x01\n" +
+	"\x06Alarms\x125\n" +
+	"\n" +
+	"thresholds\x18\x01 \x03(\v2\x15.reweave.v1.ThresholdR\n" +
+	"thresholds\x12G\n" +
+	"\x10acknowledgements\x18\x02 \x03(\v2\x1b.reweave.v1.AcknowledgementR\x10acknowledgements\"5\n" +
+	"\tThreshold\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value\"r\n" +
+	"\x0fAcknowledgement\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1d\n" +
+	"\n" +
+	"until_unix\x18\x03 \x01(\x03R\tuntilUnix\x12\x12\n" +
+	"\x04note\x18\x04 \x01(\tR\x04note\"\xe4\x01\n" +
 	"\aBackups\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\x06R\x05place\x12\x1c\n" +
 	"\trecipient\x18\x02 \x01(\tR\trecipient\x12\x17\n" +
@@ -1326,44 +1529,50 @@ func file_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_topology_proto_goTypes = []any{
-	(NodeState)(0),         // 0: reweave.v1.NodeState
-	(ShardState)(0),        // 1: reweave.v1.ShardState
-	(*Topology)(nil),       // 2: reweave.v1.Topology
-	(*Backups)(nil),        // 3: reweave.v1.Backups
-	(*History)(nil),        // 4: reweave.v1.History
-	(*ForeignOffsets)(nil), // 5: reweave.v1.ForeignOffsets
-	(*Recovery)(nil),       // 6: reweave.v1.Recovery
-	(*NamedCount)(nil),     // 7: reweave.v1.NamedCount
-	(*Forgotten)(nil),      // 8: reweave.v1.Forgotten
-	(*Witness)(nil),        // 9: reweave.v1.Witness
-	(*Node)(nil),           // 10: reweave.v1.Node
-	(*Placement)(nil),      // 11: reweave.v1.Placement
-	(*HashRange)(nil),      // 12: reweave.v1.HashRange
-	(*Revocation)(nil),     // 13: reweave.v1.Revocation
+	(NodeState)(0),          // 0: reweave.v1.NodeState
+	(ShardState)(0),         // 1: reweave.v1.ShardState
+	(*Topology)(nil),        // 2: reweave.v1.Topology
+	(*Alarms)(nil),          // 3: reweave.v1.Alarms
+	(*Threshold)(nil),       // 4: reweave.v1.Threshold
+	(*Acknowledgement)(nil), // 5: reweave.v1.Acknowledgement
+	(*Backups)(nil),         // 6: reweave.v1.Backups
+	(*History)(nil),         // 7: reweave.v1.History
+	(*ForeignOffsets)(nil),  // 8: reweave.v1.ForeignOffsets
+	(*Recovery)(nil),        // 9: reweave.v1.Recovery
+	(*NamedCount)(nil),      // 10: reweave.v1.NamedCount
+	(*Forgotten)(nil),       // 11: reweave.v1.Forgotten
+	(*Witness)(nil),         // 12: reweave.v1.Witness
+	(*Node)(nil),            // 13: reweave.v1.Node
+	(*Placement)(nil),       // 14: reweave.v1.Placement
+	(*HashRange)(nil),       // 15: reweave.v1.HashRange
+	(*Revocation)(nil),      // 16: reweave.v1.Revocation
 }
 var file_topology_proto_depIdxs = []int32{
-	10, // 0: reweave.v1.Topology.nodes:type_name -> reweave.v1.Node
-	11, // 1: reweave.v1.Topology.shards:type_name -> reweave.v1.Placement
-	11, // 2: reweave.v1.Topology.metadata:type_name -> reweave.v1.Placement
-	13, // 3: reweave.v1.Topology.revoked:type_name -> reweave.v1.Revocation
-	4,  // 4: reweave.v1.Topology.histories:type_name -> reweave.v1.History
-	6,  // 5: reweave.v1.Topology.recoveries:type_name -> reweave.v1.Recovery
-	3,  // 6: reweave.v1.Topology.backups:type_name -> reweave.v1.Backups
-	9,  // 7: reweave.v1.History.witnesses:type_name -> reweave.v1.Witness
-	5,  // 8: reweave.v1.History.foreign:type_name -> reweave.v1.ForeignOffsets
-	6,  // 9: reweave.v1.History.recovery:type_name -> reweave.v1.Recovery
-	7,  // 10: reweave.v1.Recovery.imports:type_name -> reweave.v1.NamedCount
-	7,  // 11: reweave.v1.Recovery.stored:type_name -> reweave.v1.NamedCount
-	0,  // 12: reweave.v1.Node.state:type_name -> reweave.v1.NodeState
-	1,  // 13: reweave.v1.Placement.state:type_name -> reweave.v1.ShardState
-	12, // 14: reweave.v1.Placement.range:type_name -> reweave.v1.HashRange
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	13, // 0: reweave.v1.Topology.nodes:type_name -> reweave.v1.Node
+	14, // 1: reweave.v1.Topology.shards:type_name -> reweave.v1.Placement
+	14, // 2: reweave.v1.Topology.metadata:type_name -> reweave.v1.Placement
+	16, // 3: reweave.v1.Topology.revoked:type_name -> reweave.v1.Revocation
+	7,  // 4: reweave.v1.Topology.histories:type_name -> reweave.v1.History
+	9,  // 5: reweave.v1.Topology.recoveries:type_name -> reweave.v1.Recovery
+	6,  // 6: reweave.v1.Topology.backups:type_name -> reweave.v1.Backups
+	3,  // 7: reweave.v1.Topology.alarms:type_name -> reweave.v1.Alarms
+	4,  // 8: reweave.v1.Alarms.thresholds:type_name -> reweave.v1.Threshold
+	5,  // 9: reweave.v1.Alarms.acknowledgements:type_name -> reweave.v1.Acknowledgement
+	12, // 10: reweave.v1.History.witnesses:type_name -> reweave.v1.Witness
+	8,  // 11: reweave.v1.History.foreign:type_name -> reweave.v1.ForeignOffsets
+	9,  // 12: reweave.v1.History.recovery:type_name -> reweave.v1.Recovery
+	10, // 13: reweave.v1.Recovery.imports:type_name -> reweave.v1.NamedCount
+	10, // 14: reweave.v1.Recovery.stored:type_name -> reweave.v1.NamedCount
+	0,  // 15: reweave.v1.Node.state:type_name -> reweave.v1.NodeState
+	1,  // 16: reweave.v1.Placement.state:type_name -> reweave.v1.ShardState
+	15, // 17: reweave.v1.Placement.range:type_name -> reweave.v1.HashRange
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_topology_proto_init() }
@@ -1371,14 +1580,14 @@ func file_topology_proto_init() {
 	if File_topology_proto != nil {
 		return
 	}
-	file_topology_proto_msgTypes[9].OneofWrappers = []any{}
+	file_topology_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_topology_proto_rawDesc), len(file_topology_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,6 +29,8 @@ type commands struct {
 	Status     statusCmd      `cmd:"" help:"Say how the cluster is, and what to do about it."`
 	Report     reportCmd      `cmd:"" help:"Count the readings that were delivered, rescued and lost, by day, type and station."`
 	Stations   stationsCmd    `cmd:"" help:"Show which stations there are, and when each was last seen."`
+	Alarms     alarmsCmd      `cmd:"" help:"Acknowledge the problems that status lists, and set their thresholds."`
+	Worklist   worklistCmd    `cmd:"" help:"List the gateways and meters that need a visit, with the likely causes."`
 	Explain    explainCmd     `cmd:"" help:"Show what became of one meter's transmission."`
 	Pilot      pilotCmd       `cmd:"" help:"Estimate, from unmodified meters, what each profile would save."`
 	Dashboard  dashboardCmd   `cmd:"" help:"Watch the cluster in a browser."`

@@ -2,9 +2,9 @@
 groups:
   - name: reweave
     rules:
-      # The nodes judge the cluster as `reweave status` does, so these two cover whatever that finds.
+      # The nodes judge the cluster as `reweave status` does, so these three cover whatever that finds.
       - alert: ReweaveDegraded
-        expr: max(reweave_alerts) > 0
+        expr: max(reweave_alerts - sum without (kind, risk) (reweave_problems{kind=~"station_.*"}) or reweave_alerts) > 0
         for: 3m
         labels: {severity: warning}
         annotations:
@@ -13,12 +13,20 @@ groups:
         # An upgrade that is not final raises ReweaveDegraded, and need wake nobody.
         # A node that is cut off sees no leader, so only those that reach the most nodes are believed.
         expr: >
-          max by (kind) (reweave_problems{risk=~"at_risk|losing", kind!="upgrade_not_final"}
+          max by (kind) (reweave_problems{risk=~"at_risk|losing", kind!~"upgrade_not_final|station_.*"}
           unless on (instance) reweave_nodes_answering < scalar(max(reweave_nodes_answering))) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "Readings are at risk, or being lost: {{ $labels.kind }}. reweave status says what to do."
+      - alert: ReweaveStationFault
+        expr: >
+          max by (station, fault) (reweave_station_fault
+          unless on (instance) reweave_nodes_answering < scalar(max(reweave_nodes_answering)))
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateway {{ $labels.station }} has the fault {{ $labels.fault }}. reweave worklist says what to do."
 
       # The rest look at trends, and at what the nodes cannot see.
       - alert: ReweaveNoNodeAnswers

@@ -138,3 +138,17 @@ tests:
       - expr: count(ALERTS{alertname="ReweaveAgentLosingReports", alertstate="firing"})
         eval_time: 5m
         exp_samples: [{labels: '{}', value: 1}]
+
+  - name: each faulty gateway raises one alert, which is its own
+    interval: 1m
+    input_series:
+      - {series: 'reweave_alerts{instance="1"}', values: 1x20}
+      - {series: 'reweave_problems{instance="1",kind="station_down",risk="at_risk"}', values: 1x20}
+      - {series: 'reweave_station_fault{instance="1",station="a",fault="station_down"}', values: 1x20}
+      - {series: 'reweave_station_fault{instance="2",station="a",fault="station_down"}', values: 1x20}
+      - {series: 'reweave_station_fault{instance="2",station="b",fault="station_down"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="ReweaveStationFault"}', value: 2}

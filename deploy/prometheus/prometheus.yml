@@ -7,6 +7,12 @@ scrape_configs:
   - job_name: reweave
     static_configs:
       - targets: ["10.0.0.1:9470", "10.0.0.2:9470", "10.0.0.3:9470"]
+  # Three series for each gateway. No alert needs them.
+  - job_name: reweave-gateways
+    metrics_path: /metrics/stations
+    scrape_interval: 1m
+    static_configs:
+      - targets: ["10.0.0.1:9470", "10.0.0.2:9470", "10.0.0.3:9470"]
   - job_name: reweave-forward
     static_configs:
       - targets: ["10.0.0.5:9471"]

@@ -26,6 +26,11 @@ type Member interface {
 	Unsettled() error
 }
 
+// Hub is a Subject that stations report to. Their metrics are at /metrics/stations, since they may be tens of thousands.
+type Hub interface {
+	StationMetrics() prometheus.Gatherer
+}
+
 // Serve answers /metrics, /healthz and /readyz until stop is called. With no address it does nothing.
 func Serve(address string, subject Subject) (stop func(), err error) {
 	if address == "" {
@@ -54,6 +59,9 @@ func pages(subject Subject) http.Handler {
 		}
 		metrics().ServeHTTP(w, r)
 	})
+	if hub, is := subject.(Hub); is {
+		mux.Handle("GET /metrics/stations", promhttp.HandlerFor(hub.StationMetrics(), promhttp.HandlerOpts{MaxRequestsInFlight: scrapesAtOnce}))
+	}
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
 		err := subject.Problem()

@@ -2,10 +2,13 @@ package server
 
 import (
 	"errors"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/probe"
+	"fernmoor.example/reweave/internal/server/metrics"
 )
 
 // serveHTTP begins before all else: a node that waits for its peers, or reads a long log, is alive.
@@ -17,6 +20,16 @@ func (s *server) Metrics() prometheus.Gatherer {
 		return n.Metrics().Registry()
 	}
 	return nil
+}
+
+// StationMetrics implements probe.Hub.
+func (s *server) StationMetrics() prometheus.Gatherer {
+	return metrics.OfStations(func() []*api.StationStatus {
+		if n := s.node.Load(); n != nil {
+			return n.Intake().Stations()
+		}
+		return nil
+	}, time.Now)
 }
 
 // Problem implements probe.Subject.

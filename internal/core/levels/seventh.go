@@ -20,4 +20,6 @@ const (
 	ShortImports Rule = Seventh
 	// EarlyFrames reads version 3 of the frame, and lets a meter be registered with it.
 	EarlyFrames Rule = Seventh
+	// AlarmSettings keeps operators' thresholds and acknowledgements in the topology.
+	AlarmSettings Rule = Seventh
 )

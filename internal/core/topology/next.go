@@ -36,6 +36,9 @@ func Next(now *api.Topology, body []byte) (*api.Topology, error) {
 	if change := command.GetChange(); change.GetSetBackups() != nil || change.GetBackedUp() != nil {
 		return changeBackups(now, change)
 	}
+	if change := command.GetChange().GetAlarms(); change != nil && Has(now, levels.AlarmSettings) {
+		return changeAlarms(now, change)
+	}
 	next, err := Apply(now, command.GetChange())
 	if err == nil && next.SizeVT() > max(now.SizeVT(), maxBytes) {
 		err = fmt.Errorf("the topology may take at most %d MB: revoke identities rather than single certificates", maxBytes>>20)

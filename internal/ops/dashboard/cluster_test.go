@@ -41,6 +41,7 @@ type fakeCluster struct {
 	// silentFor is how long ago the stations last reported.
 	silentFor time.Duration
 	revoked   bool
+	erased    bool
 	// paused holds up every status while it is locked.
 	paused sync.RWMutex
 }
@@ -151,6 +152,11 @@ func (c *fakeCluster) GetStatus(context.Context, *api.StatusRequest) (*api.Clust
 func (c *fakeCluster) Explain(_ context.Context, r *api.ExplainRequest) (*api.Explanation, error) {
 	if r.DevEui != fakeMeter {
 		return nil, status.Error(codes.NotFound, "no such meter "+markup)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.erased {
+		return &api.Explanation{Erased: true, Complete: true}, nil
 	}
 	reading := proto.CloneOf(c.reading)
 	reading.Fcnt = r.Fcnt

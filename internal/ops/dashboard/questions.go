@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/ops/crew"
 	"fernmoor.example/reweave/internal/ops/explain"
 	"fernmoor.example/reweave/internal/ops/health"
 	"fernmoor.example/reweave/internal/ops/lookup"
@@ -134,7 +135,21 @@ func (v *Viewer) stations(ctx context.Context, _ url.Values) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return report.NewStations(cluster, accounts), nil
+	all, shown := report.NewStations(cluster, accounts), map[frame.EUI64]station{}
+	for _, s := range v.monitor.latest.Load().Stations {
+		shown[s.EUI] = s
+	}
+	for i, s := range all.Stations { // the page follows the last seconds, and the nodes the last minute
+		if onPage, found := shown[s.EUI]; found {
+			all.Stations[i].PerS, all.Stations[i].DamagedShare = onPage.Rate, onPage.Damaged
+		}
+	}
+	return all, nil
+}
+
+func (v *Viewer) worklist(ctx context.Context, _ url.Values) (any, error) {
+	const perCause = 100
+	return crew.Ask(ctx, v.source, perCause, time.Now())
 }
 
 func (v *Viewer) meter(ctx context.Context, text string) (frame.EUI64, error) {

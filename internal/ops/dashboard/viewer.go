@@ -104,7 +104,7 @@ func (v *Viewer) Serve(ctx context.Context) error {
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(page))
 	for name, ask := range map[string]question{
-		"view": v.view, "explain": v.explain, "history": v.history, "report": v.report, "worst": v.worst, "stations": v.stations, "silent": v.silent,
+		"view": v.view, "explain": v.explain, "history": v.history, "report": v.report, "worst": v.worst, "stations": v.stations, "worklist": v.worklist, "silent": v.silent,
 	} {
 		mux.Handle("GET /v1/"+name, v.guard(ask))
 	}

@@ -36,6 +36,8 @@ type Story struct {
 	Complete bool `json:"complete"`
 	// ExpiredBefore is set if no reading was found, and the transmission may be from before this time, whose records have expired.
 	ExpiredBefore time.Time `json:"expired_before,omitzero"`
+	// Erased says that the meter has been erased, and that its earlier records are withheld.
+	Erased bool `json:"erased,omitempty"`
 	// Verified is set if a stored reading's tag was checked again.
 	Verified *bool `json:"verified,omitempty"`
 }
@@ -132,7 +134,7 @@ func Tell(lengths frame.Lengths, asked *api.ExplainRequest, e *api.Explanation) 
 	if all := e.Meter.ByUse(); asked.Session == 0 && len(all) > api.ExplainedSessions {
 		s.Summary = append(s.Summary, fmt.Sprintf("Only the last %d of the meter's %d sessions were searched. To search an earlier one, name it: the meter's history lists them.", api.ExplainedSessions, len(all)))
 	}
-	if e.Erased {
+	if s.Erased = e.Erased; e.Erased {
 		s.Summary = append(s.Summary, Erased)
 	}
 	if !e.Complete {

@@ -38,7 +38,8 @@ func backlogOf(status *api.ClusterStatus, passes SecondPass, now time.Time) back
 			}
 		}
 	}
-	many := func(stations int) bool { return stations > 0 && stations*troubleShare >= connected }
+	const manyShare = 10
+	many := func(stations int) bool { return stations > 0 && stations*manyShare >= connected }
 	b := backlog{stations: len(spoolBytes), widespread: many(len(spoolBytes)), inRepair: passes.Owed > 0 && many(len(lately))}
 	for _, bytes := range spoolBytes {
 		b.spooled += bytes / reportBytes

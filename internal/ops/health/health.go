@@ -28,14 +28,16 @@ const (
 
 // Report is version 1 of what `reweave status --json` prints.
 type Report struct {
-	Version   int        `json:"version"`
-	State     State      `json:"state"`
-	Problems  []Problem  `json:"problems"`
-	Nodes     []Node     `json:"nodes"`
-	Groups    []Group    `json:"groups"`
-	Shards    Shards     `json:"shards"`
-	Consumers []Consumer `json:"consumers"`
-	Totals    Totals     `json:"totals"`
+	Version  int       `json:"version"`
+	State    State     `json:"state"`
+	Problems []Problem `json:"problems"`
+	// Acknowledged are the problems that an operator knows of. They do not count towards the state.
+	Acknowledged []Problem  `json:"acknowledged,omitempty"`
+	Nodes        []Node     `json:"nodes"`
+	Groups       []Group    `json:"groups"`
+	Shards       Shards     `json:"shards"`
+	Consumers    []Consumer `json:"consumers"`
+	Totals       Totals     `json:"totals"`
 	Margin
 	// Room is how many times its present load the cluster could take at least, with any one node down. It is 0 if none may fail, or that is unknown.
 	Room float64 `json:"room_with_one_down"`
@@ -45,6 +47,8 @@ type Report struct {
 	CrowdedZones []topology.Crowding `json:"crowded_zones,omitempty"`
 	// TroubledMeters are some of those whose frames give no readings.
 	TroubledMeters []TroubledMeter `json:"troubled_meters,omitempty"`
+	// FaultyStations are those that may need a crew.
+	FaultyStations []StationFault `json:"faulty_stations,omitempty"`
 	// SecondPass is zero until the cluster has one.
 	SecondPass SecondPass `json:"second_pass,omitzero"`
 	// Spools are those of the stations whose agents have told of them in the last day.
@@ -125,8 +129,12 @@ func Assess(status *api.ClusterStatus, now time.Time) Report {
 	r.Unadmitted, r.Spools = unadmittedOf(status), spoolsOf(status, now)
 	r.Rotation, r.CrowdedZones = rotationOf(status), topology.Crowded(status.Topology)
 	r.TroubledMeters, r.Resending = troubledMeters(status), resendingOf(status, now)
-	traffic := trafficProblems(status, r, now)
+	alarms := AlarmsOf(status.Topology, now)
+	stations := stationsOf(status, now)
+	traffic := trafficProblems(status, r, stations, alarms, now)
 	r.Problems = slices.Concat(problemsOf(r, status, now), upgradeProblems(r), zoneProblems(r, status.Topology), r.Rotation.problems(), traffic, r.Spools.problems())
+	r.Problems, r.Acknowledged = alarms.sift(r.Problems)
+	r.addStationFaults(stations, alarms)
 	if r.Problems == nil {
 		r.Problems = []Problem{} // a list in JSON too
 	}
@@ -151,9 +159,14 @@ func consumersOf(groups []Group) []Consumer {
 // OfNodes leaves out the problems of meters, stations and consumers, an upgrade that is under way, zones and weak nodes:
 // what is left is a reason to stop no node.
 func (r Report) OfNodes() Report {
-	r.Problems = slices.DeleteFunc(slices.Clone(r.Problems), func(p Problem) bool { return p.Traffic || p.Upgrade || p.Kind == zoneMajority || p.Kind == nodeWeak })
+	r.Problems = slices.DeleteFunc(slices.Clone(r.Problems), Problem.sparesNodes)
+	r.Acknowledged = nil
 	r.judge()
 	return r
+}
+
+func (p Problem) sparesNodes() bool {
+	return p.Traffic || p.Upgrade || p.Kind == zoneMajority || p.Kind == nodeWeak
 }
 
 func (r *Report) judge() {

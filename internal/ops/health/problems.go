@@ -28,6 +28,8 @@ type Problem struct {
 	Traffic bool `json:"traffic,omitempty"`
 	// Upgrade marks an upgrade that is not final, which need not hold up the next node's restart.
 	Upgrade bool `json:"upgrade,omitempty"`
+	// Acknowledged is set for those in Report.Acknowledged.
+	Acknowledged *Acknowledgement `json:"acknowledged,omitempty"`
 
 	subject string // which node, consumer or type it is about, if several may have its kind
 }

@@ -1,11 +1,15 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/dustin/go-humanize/english"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
@@ -13,114 +17,60 @@ import (
 )
 
 const (
-	// It is a problem if one in goneShare of the stations is gone.
-	goneShare = 5
-	// A station is gone if it has no connection, and its last report is this old.
-	goneAfter, forgottenAfter = 30 * time.Second, 24 * time.Hour
 	// revocationTakes is for its time, which is in whole seconds, and its way to every node.
 	revocationTakes = 2 * time.Second
+	// leastJudged is how many reports a share of damaged ones needs, and how many a deaf station must owe.
+	leastJudged = 30
+	// Damage at one in weatherShare of the stations, and at leastWeather, is the weather's doing.
+	weatherShare, leastWeather = 10, 5
 )
 
-// An outage is a time in which no node ran, so that no station can be blamed for its silence.
-type outage struct{ fromMs, toMs int64 }
+// StationFault is one gateway that may need a crew.
+type StationFault struct {
+	Station frame.EUI64 `json:"station"`
+	// Fault is StationDown, StationDeaf or StationDamaging.
+	Fault      string    `json:"fault"`
+	What       string    `json:"what"`
+	LastReport time.Time `json:"last_report"`
+	// Position is latitude and longitude, if the station gave them.
+	Position []float64 `json:"position,omitempty"`
+	// Widespread says that so many stations have this fault that its cause is probably none of theirs.
+	Widespread   bool             `json:"widespread,omitempty"`
+	Acknowledged *Acknowledgement `json:"acknowledged,omitempty"`
+}
 
-// lastOutage ignores a short one, which may only be the age of a node's last record before a crash.
-func lastOutage(status *api.ClusterStatus, now time.Time) outage {
-	o := outage{toMs: now.UnixMilli()}
+// Raised reports whether it raises an alarm of its own.
+func (f StationFault) Raised() bool { return !f.Widespread && f.Acknowledged == nil }
+
+// station is what all nodes know of one.
+type station struct {
+	eui       frame.EUI64
+	latest    *api.StationStatus
+	connected bool
+	// silence leaves out the time in which no node ran.
+	silence time.Duration
+}
+
+// stations are those that have reported and are not retired, in order.
+type stations struct {
+	all []station
+	// unsure says that a node gave no status though it runs. Any station may be reporting to it.
+	unsure bool
+	// usualPause is for how long all meters may rest.
+	usualPause time.Duration
+}
+
+func stationsOf(status *api.ClusterStatus, now time.Time) (found stations) {
+	byEUI := map[uint64]station{}
 	for _, n := range status.Nodes {
-		if n.Error == "" {
-			o.fromMs, o.toMs = max(o.fromMs, n.StoppedUnixMs), min(o.toMs, now.UnixMilli()-int64(n.UptimeS*1000))
-		}
-	}
-	if o.fromMs == 0 || o.toMs-o.fromMs < goneAfter.Milliseconds() {
-		return outage{}
-	}
-	return o
-}
-
-// since returns how much of the outage came after a time.
-func (o outage) since(unixMs int64) time.Duration {
-	return time.Duration(max(o.toMs-max(o.fromMs, unixMs), 0)) * time.Millisecond
-}
-
-func lastReportMs(status *api.ClusterStatus) (lastMs int64) {
-	for _, n := range status.Nodes {
-		for _, s := range n.Stations {
-			lastMs = max(lastMs, s.LastReportUnixMs)
-		}
-	}
-	return lastMs
-}
-
-// meanRate is in reports a second, up to the last one.
-func meanRate(r *api.ReportsSince, lastMs int64) float64 {
-	return float64(r.GetReports()) / max(float64(lastMs-r.GetSinceUnixMs())/1000, 1)
-}
-
-// ClusterReports returns what each node should remember of the cluster's traffic, given a status with detail, since a node's
-// own count goes with its disk. The nodes' sum and their memories are all lower bounds, so that with the highest rate stands.
-func ClusterReports(status *api.ClusterStatus, now time.Time) *api.ReportsSince {
-	lastMs := lastReportMs(status)
-	if lastMs == 0 {
-		return nil
-	}
-	var reports uint64
-	var seconds float64
-	for _, n := range status.Nodes {
-		own, within := reportsOf(n, now.Sub(time.UnixMilli(lastMs)))
-		reports, seconds = reports+own, max(seconds, within)
-	}
-	weight := forgottenAfter.Seconds() / max(seconds, forgottenAfter.Seconds()) // so that it fades within days
-	best := &api.ReportsSince{Reports: uint64(float64(reports) * weight), SinceUnixMs: lastMs - int64(seconds*weight*1000)}
-	for _, n := range status.Nodes {
-		if meanRate(n.ClusterReports, lastMs) > meanRate(best, lastMs) {
-			best = n.ClusterReports
-		}
-	}
-	return best
-}
-
-// reportsOf returns how many reports a node took before a silence, and in how long.
-func reportsOf(n *api.NodeStatus, silence time.Duration) (reports uint64, seconds float64) {
-	reports = n.EarlierReports
-	for _, s := range n.Stations {
-		reports += s.Reports
-	}
-	return reports, n.EarlierS + max(n.UptimeS-silence.Seconds(), 0)
-}
-
-// stationsSilent tells of a network that has stopped reporting, connected or not. The mean rate only spares
-// a network that is always quiet. Any burst skews it, so it says nothing of what is missing: only meters' intervals do.
-func stationsSilent(status *api.ClusterStatus, now time.Time) []Problem {
-	const leastDue = 100
-	lastMs := lastReportMs(status)
-	silence := (now.Sub(time.UnixMilli(lastMs)) - lastOutage(status, now).since(lastMs)).Truncate(time.Second)
-	var due, usualPause float64
-	for _, n := range status.Nodes {
-		if n.Slow != nil {
-			return nil // it may be taking reports
-		}
-		usualPause = max(usualPause, n.SilenceAfterS)
-		reports, seconds := reportsOf(n, silence)
-		due += float64(reports) / max(seconds, 1) * silence.Seconds()
-	}
-	due = max(due, meanRate(ClusterReports(status, now), lastMs)*silence.Seconds())
-	if lastMs == 0 || silence < goneAfter || silence.Seconds() < usualPause || due < leastDue {
-		return nil
-	}
-	return []Problem{{Kind: "silence", What: fmt.Sprintf("No station has reported for %v.", silence),
-		Risk: Losing, Data: "Whatever meters send meanwhile is lost, unless the stations still listen and keep their reports.",
-		Do: "Check the stations' agents, packet forwarders and backhaul. If your meters all pause for this long, give the nodes a longer `--silence-after`."}}
-}
-
-func stationsGone(status *api.ClusterStatus, now time.Time) []Problem {
-	lastMs, connected := map[uint64]int64{}, map[uint64]bool{}
-	for _, n := range status.Nodes {
-		if n.Slow != nil {
-			return nil // any station may be connected to it
-		}
-		for _, s := range n.Stations {
-			lastMs[s.Station], connected[s.Station] = max(lastMs[s.Station], s.LastReportUnixMs), connected[s.Station] || s.Connected
+		found.unsure, found.usualPause = found.unsure || n.Slow != nil, max(found.usualPause, inSeconds(n.SilenceAfterS))
+		for _, told := range n.Stations {
+			s := byEUI[told.Station]
+			if s.latest == nil || told.LastReportUnixMs > s.latest.LastReportUnixMs {
+				s.latest = told
+			}
+			s.eui, s.connected = frame.EUI64(told.Station), s.connected || told.Connected
+			byEUI[told.Station] = s
 		}
 	}
 	revokedAt := map[string]int64{}
@@ -128,27 +78,153 @@ func stationsGone(status *api.ClusterStatus, now time.Time) []Problem {
 		revokedAt[r.Identity] = max(revokedAt[r.Identity], r.IssuedUpToUnix)
 	}
 	// One that has reported since its revocation has a new credential, and is not retired.
-	retired := func(eui uint64) bool {
-		at := revokedAt[pki.StationIdentity(eui).String()]
-		return at > 0 && time.UnixMilli(lastMs[eui]).Before(time.Unix(at, 0).Add(revocationTakes))
+	retired := func(s station) bool {
+		at := revokedAt[pki.StationIdentity(uint64(s.eui)).String()]
+		return at > 0 && s.lastReport().Before(time.Unix(at, 0).Add(revocationTakes))
 	}
-	var present int
 	outage := lastOutage(status, now)
-	var gone []string
-	for _, eui := range slices.Sorted(maps.Keys(lastMs)) {
-		switch silence := now.Sub(time.UnixMilli(lastMs[eui])) - outage.since(lastMs[eui]); {
-		case connected[eui] || silence < goneAfter:
-			present++
-		case silence < forgottenAfter && !retired(eui):
-			gone = append(gone, frame.EUI64(eui).String())
+	for _, eui := range slices.Sorted(maps.Keys(byEUI)) {
+		s := byEUI[eui]
+		s.silence = now.Sub(s.lastReport()) - outage.since(s.latest.LastReportUnixMs)
+		if s.connected || s.latest.LastReportUnixMs > 0 && (s.silence < goneAfter || !retired(s)) {
+			found.all = append(found.all, s)
 		}
 	}
-	if len(gone) == 0 || len(gone)*goneShare < present+len(gone) {
+	return found
+}
+
+func (s station) lastReport() time.Time { return time.UnixMilli(s.latest.LastReportUnixMs).UTC() }
+
+// damage returns the share of its recent reports that were damaged, and the least that the true one may be.
+func (s station) damage() (share, atLeast float64) {
+	reports := float64(s.latest.Recent.GetReports())
+	share = float64(s.latest.Recent.GetDamaged()) / reports
+	return share, share - 2*math.Sqrt(max(share*(1-share), 0)/reports)
+}
+
+// owed is how many reports it would have made in some time, at the rate that it had.
+func (s station) owed(in time.Duration) float64 {
+	return float64(s.latest.Recent.GetReports()) / max(float64(s.latest.Recent.GetSeconds()), 1) * in.Seconds()
+}
+
+func (ss stations) gone(alarms Alarms) []Problem {
+	var present int
+	var gone []string
+	for _, s := range ss.all {
+		switch {
+		case s.connected || s.silence < goneAfter:
+			present++
+		case s.silence < forgottenAfter && alarms.covers[[2]string{StationDown, s.eui.String()}].Kind == "":
+			gone = append(gone, s.eui.String())
+		}
+	}
+	if ss.unsure || len(gone) == 0 || float64(len(gone))/float64(present+len(gone)) < alarms.threshold(stationsGoneKind) {
 		return nil
 	}
-	return []Problem{{Kind: "stations_gone",
+	return []Problem{{Kind: stationsGoneKind,
 		What: fmt.Sprintf("%d of the last day's %d stations are not connected.", len(gone), present+len(gone)),
-		Risk: AtRisk, Data: "Readings are at risk: a station that still runs keeps its reports, but what only a stopped one would hear is lost.",
-		Details: []string{"such as " + strings.Join(gone[:min(len(gone), 4)], ", ")},
-		Do:      "`reweave stations list` names them all. Check their power, backhaul and credentials, and revoke any that is retired."}}
+		Risk: AtRisk, Data: stoppedStations, Details: []string{"such as " + strings.Join(gone[:min(len(gone), 4)], ", ")},
+		Do: "`reweave stations list` names them all. Check their power, backhaul and credentials, and revoke any that is retired."}}
+}
+
+// faults judges each station against the median one, so that neither the weather nor the meters' pauses are blamed on it.
+func (ss stations) faults(alarms Alarms) (faults []StationFault) {
+	var shares []float64
+	var silences []time.Duration
+	for _, s := range ss.all {
+		if s.connected && s.latest.Recent.GetReports() >= leastJudged {
+			share, _ := s.damage()
+			shares, silences = append(shares, share), append(silences, s.silence)
+		}
+	}
+	usualShare, usualSilence := median(shares), median(silences)
+	downAfter, deafAfter, worseBy := alarms.span(StationDown), max(alarms.span(StationDeaf), ss.usualPause), alarms.threshold(StationDamaging)
+	for _, s := range ss.all {
+		f := StationFault{Station: s.eui, LastReport: s.lastReport().Truncate(time.Second)}
+		share, atLeast := s.damage()
+		switch longer := s.silence - usualSilence; {
+		case !ss.unsure && !s.connected && s.silence >= downAfter:
+			f.Fault, f.What = StationDown, fmt.Sprintf("not connected, and no report for %v", s.silence.Truncate(time.Second))
+		case !ss.unsure && s.connected && longer >= deafAfter && s.owed(longer) >= leastJudged:
+			f.Fault, f.What = StationDeaf, fmt.Sprintf("connected, but no report for %v", s.silence.Truncate(time.Second))
+		case s.connected && s.latest.Recent.GetReports() >= leastJudged && atLeast >= usualShare+worseBy:
+			f.Fault, f.What = StationDamaging, fmt.Sprintf("%.0f%% of its copies are damaged, and %.0f%% of the median station's", 100*share, 100*usualShare)
+		default:
+			continue
+		}
+		if p := s.latest.Position; p.GetLatitude() != 0 || p.GetLongitude() != 0 { // one with no fix sends zeros
+			f.Position = []float64{p.Latitude, p.Longitude}
+		}
+		f.Acknowledged = alarms.covering(f.Fault, s.eui.String())
+		faults = append(faults, f)
+	}
+	return faults
+}
+
+// median takes the lower of two.
+func median[T cmp.Ordered](all []T) (middle T) {
+	if slices.Sort(all); len(all) > 0 {
+		middle = all[(len(all)-1)/2]
+	}
+	return middle
+}
+
+const stoppedStations = "Readings are at risk: a station that still runs keeps its reports, but what only a stopped one would hear is lost."
+
+// stationFaults has, for each fault, what to say of one station and of several, and what a crew should do.
+var stationFaults = []struct{ kind, one, many, data, remedy string }{
+	{StationDown, "is down", "are down", stoppedStations, "Check its power, backhaul, packet forwarder and credential. Revoke it if it is retired."},
+	{StationDeaf, "hears nothing", "hear nothing", "Readings are at risk: what no other station hears is lost.", "Check its antenna, cable and concentrator, and its channel plan."},
+	{StationDamaging, "damages its frames", "damage their frames", "Readings are at risk: what no other station hears must be repaired, or is lost.",
+		"Check its antenna and cable for water or damage, and look for a transmitter nearby."},
+}
+
+// Remedy says what a crew should do at the station.
+func (f StationFault) Remedy() string {
+	for _, fault := range stationFaults {
+		if fault.kind == f.Fault && !f.Widespread {
+			return fault.remedy
+		}
+	}
+	return "Many stations have this fault, so look first for a common cause, such as the weather or a backhaul."
+}
+
+// addStationFaults raises one problem for each kind, however many stations have it. It needs the other problems.
+func (r *Report) addStationFaults(ss stations, alarms Alarms) {
+	r.FaultyStations = ss.faults(alarms)
+	damaging := len(slices.DeleteFunc(slices.Clone(r.FaultyStations), func(f StationFault) bool { return f.Fault != StationDamaging }))
+	widespread := map[string]bool{
+		StationDown:     slices.ContainsFunc(r.Problems, func(p Problem) bool { return p.Kind == stationsGoneKind }),
+		StationDamaging: damaging >= leastWeather && damaging*weatherShare >= len(ss.all),
+	}
+	for _, fault := range stationFaults {
+		var raised []string
+		known := map[Acknowledgement][]string{}
+		for i := range r.FaultyStations {
+			switch f := &r.FaultyStations[i]; {
+			case f.Fault != fault.kind:
+			case f.Acknowledged != nil:
+				alike := *f.Acknowledged
+				alike.Subject = ""
+				known[alike] = append(known[alike], f.Station.String()+": "+f.What)
+			case widespread[f.Fault]:
+				f.Widespread = true
+			default:
+				raised = append(raised, f.Station.String()+": "+f.What)
+			}
+		}
+		problem := func(named []string) Problem {
+			return Problem{Kind: fault.kind, State: Degraded, Traffic: true, Risk: AtRisk, Data: fault.data, Details: firstFew(named),
+				What: fmt.Sprintf("%d of %s %s.", len(named), english.Plural(len(ss.all), "station", ""), english.PluralWord(len(named), fault.one, fault.many)),
+				Do:   "`reweave worklist` says where to send a crew. For each: " + strings.ToLower(fault.remedy[:1]) + fault.remedy[1:]}
+		}
+		if len(raised) > 0 {
+			r.Problems = append(r.Problems, problem(raised))
+		}
+		for _, alike := range slices.SortedFunc(maps.Keys(known), func(a, b Acknowledgement) int { return cmp.Or(a.Until.Compare(b.Until), cmp.Compare(a.Note, b.Note)) }) {
+			p := problem(known[alike])
+			p.Acknowledged = &alike
+			r.Acknowledged = append(r.Acknowledged, p)
+		}
+	}
 }

@@ -35,6 +35,12 @@ func (r Report) String() string {
 		if p.Do != "" {
 			fmt.Fprintf(&b, "  To do: %s\n", p.Do)
 		}
+		if p.mayBeAcknowledged() {
+			fmt.Fprintf(&b, "  If it is known: reweave alarms ack %s\n", p.Kind)
+		}
+	}
+	for _, p := range r.Acknowledged {
+		fmt.Fprintf(&b, "\nAcknowledged %s: %s\n", report.Printable(p.Acknowledged.String()), report.Printable(p.What))
 	}
 	for _, c := range r.CrowdedZones {
 		if !slices.ContainsFunc(r.Problems, func(p Problem) bool { return p.Kind == zoneMajority }) {

@@ -13,11 +13,10 @@ import (
 )
 
 const (
-	// One in troubleShare of the recent reports or readings is a problem, if there are leastCount.
-	troubleShare, leastCount = 10, 20
-	// So are this many from registered meters, however large the fleet: one a second, over a whole trend.
-	manyCount    = 600
-	stalledAfter = time.Minute
+	// A share of the recent reports or readings is a problem only if there are leastCount.
+	leastCount = 20
+	// This many from registered meters are one however large the fleet: one a second, over a whole trend.
+	manyCount = 600
 	// leastTrend lets the stations begin their backlogs before a share of lost readings is believed.
 	leastTrend = 3 * time.Second
 )
@@ -35,11 +34,11 @@ var remedies = map[api.Reason]string{
 }
 
 // trafficProblems are those of meters, stations and consumers, which sound nodes may well have.
-func trafficProblems(status *api.ClusterStatus, r Report, now time.Time) []Problem {
+func trafficProblems(status *api.ClusterStatus, r Report, stations stations, alarms Alarms, now time.Time) []Problem {
 	trends, troubled := longestTrends(status), r.TroubledMeters
 	late := backlogOf(status, r.SecondPass, now)
-	problems := slices.Concat(stationsSilent(status, now), stationsGone(status, now), metersSilent(r.Totals, late), readingsMissed(trends, late),
-		metersTroubled(troubled), payloadsGarbled(status), consumersStalled(trends))
+	problems := slices.Concat(stationsSilent(status, now), stations.gone(alarms), metersSilent(r.Totals, late, alarms), readingsMissed(trends, late, alarms),
+		metersTroubled(troubled), payloadsGarbled(status), consumersStalled(trends, alarms.span(consumerStalled)))
 	for i := range problems {
 		problems[i].State, problems[i].Traffic = Degraded, true
 	}
@@ -59,7 +58,7 @@ func longestTrends(status *api.ClusterStatus) map[uint32]*api.Trend {
 	return trends
 }
 
-func readingsMissed(trends map[uint32]*api.Trend, late backlog) (problems []Problem) {
+func readingsMissed(trends map[uint32]*api.Trend, late backlog, alarms Alarms) (problems []Problem) {
 	var verdicts, delivered, lost uint64
 	var seconds float64
 	unrecoverable := map[api.Reason]uint64{}
@@ -74,25 +73,26 @@ func readingsMissed(trends map[uint32]*api.Trend, late backlog) (problems []Prob
 		return fmt.Sprintf("In the last %v, %s%% of %s (%s) %s.", inSeconds(seconds), share, things, count(part), fate)
 	}
 	damaged := unrecoverable[api.Reason_REASON_TOO_DAMAGED] + unrecoverable[api.Reason_REASON_NOISE]
+	many := func(readings uint64) bool { return large(readings, lost+delivered, alarms.threshold(readingsLost)) }
 	switch {
-	case !large(lost, lost+delivered) || inSeconds(seconds) < leastTrend:
-	case late.widespread || late.stations > 0 && !large(lost-min(lost, late.spooled), lost+delivered):
+	case !many(lost) || inSeconds(seconds) < leastTrend:
+	case late.widespread || late.stations > 0 && !many(lost-min(lost, late.spooled)):
 		problems = append(problems, Problem{Kind: "backlog",
 			What: fmt.Sprintf("A backlog is catching up, from %s. %s", english.Plural(late.stations, "station", ""), tell(lost, lost+delivered, "readings", "have yet to come")),
 			Risk: Safe, Data: "No loss is known yet: stations send their newest reports first, and then what they have kept.",
 			Do: "Wait. Whatever is missing once the stations have caught up is lost."})
-	case late.inRepair && !large(lost-min(lost, damaged), lost+delivered): // a damaged copy gives one reading at most
+	case late.inRepair && !many(lost-min(lost, damaged)): // a damaged copy gives one reading at most
 		problems = append(problems, Problem{Kind: "backlog", What: "A backlog is being repaired. " + tell(lost, lost+delivered, "readings", "have yet to come"),
 			Risk: AtRisk, Data: "No loss is known yet: a second pass has still to search the backlog's damaged copies.",
 			Do: "Wait. Whatever is missing once no second pass is owed is lost."})
 	default:
-		problems = append(problems, Problem{Kind: "readings_lost", What: tell(lost, lost+delivered, "readings", "were lost"),
+		problems = append(problems, Problem{Kind: readingsLost, What: tell(lost, lost+delivered, "readings", "were lost"),
 			Risk: Losing, Data: "Readings are being lost, but for any that a station's spool still holds.",
 			Do: "`reweave report` shows which types and stations lose them."})
 	}
 	for _, reason := range slices.Sorted(maps.Keys(remedies)) {
 		reports := unrecoverable[reason]
-		if large(reports, verdicts) || reason != api.Reason_REASON_UNKNOWN_METER && reports >= manyCount {
+		if large(reports, verdicts, alarms.threshold(ReasonName(reason))) || reason != api.Reason_REASON_UNKNOWN_METER && reports >= manyCount {
 			p := Problem{Kind: ReasonName(reason), What: tell(reports, verdicts, "reports", "gave no reading: "+ReasonName(reason)),
 				Risk: AtRisk, Data: "Readings are at risk: none of these has been delivered yet. An intact frame waits for the right registration for up to 72 hours, and is then lost.",
 				Do: remedies[reason] + " `reweave tail --audit` shows the reports."}
@@ -105,25 +105,27 @@ func readingsMissed(trends map[uint32]*api.Trend, late backlog) (problems []Prob
 	return problems
 }
 
-func large(part, whole uint64) bool { return part >= leastCount && part*troubleShare >= whole }
+func large(part, whole uint64, share float64) bool {
+	return part >= leastCount && float64(part)/float64(max(whole, 1)) >= share
+}
 
-func metersSilent(t Totals, late backlog) []Problem {
-	if !large(t.Silent, t.Scheduled) {
+func metersSilent(t Totals, late backlog, alarms Alarms) []Problem {
+	if !large(t.Silent, t.Scheduled, alarms.threshold(metersSilentKind)) {
 		return nil
 	}
 	risk := Losing
 	if late.widespread || late.inRepair {
 		risk = AtRisk
 	}
-	return []Problem{{Kind: "meters_silent",
+	return []Problem{{Kind: metersSilentKind,
 		What: fmt.Sprintf("%s of the %s meters with an interval have missed their last two readings.", count(t.Silent), count(t.Scheduled)),
 		Risk: risk, Data: "Readings are missing, unless stations still keep them or they wait for their meters' keys.",
-		Do: "`reweave stations list` shows which stations last heard them, and `reweave meters export --silent` lists them."}}
+		Do: "`reweave worklist` gives the likely causes, and `reweave meters export --silent` lists them all."}}
 }
 
 func inSeconds(seconds float64) time.Duration { return time.Duration(seconds) * time.Second }
 
-func consumersStalled(trends map[uint32]*api.Trend) (problems []Problem) {
+func consumersStalled(trends map[uint32]*api.Trend, stalledAfter time.Duration) (problems []Problem) {
 	stalled := map[string]float64{}
 	for _, t := range trends {
 		for name, seconds := range t.StalledS {
@@ -132,7 +134,7 @@ func consumersStalled(trends map[uint32]*api.Trend) (problems []Problem) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(stalled)) {
 		if wait := inSeconds(stalled[name]); wait >= stalledAfter {
-			problems = append(problems, Problem{Kind: "consumer_stalled", subject: name,
+			problems = append(problems, Problem{Kind: consumerStalled, subject: name,
 				What: fmt.Sprintf("Consumer %s has left readings waiting for %v.", name, wait),
 				Risk: Safe, Data: "No data is lost: they are kept for it, and fill the disks.",
 				Do: "Start its forwarder, or mend the forwarder's target. If it is retired, run `reweave consumers remove`."})

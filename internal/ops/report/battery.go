@@ -29,7 +29,7 @@ func (b *Battery) UnmarshalText(text []byte) error {
 	if len(values) != 4 {
 		return errors.New(batteryAdvice)
 	}
-	interval, err := parseSpan(values[3])
+	interval, err := ParseSpan(values[3])
 	*b = Battery{strings.TrimSpace(string(text[:max(at, 0)])), amount(values[0], "j"), joulesAWh * amount(values[1], "wh"), amount(values[2], "y"), interval}
 	if err != nil || min(b.attemptJ, b.capacityJ, b.lifeYears, b.interval.Seconds()) <= 0 {
 		return errors.New(batteryAdvice)

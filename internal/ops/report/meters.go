@@ -27,8 +27,8 @@ type Registry interface {
 	Labeller
 }
 
-// eachPage visits every shard's pages, one at a time but in no order. visit may narrow the request for the later ones.
-func eachPage(ctx context.Context, registry Registry, top *api.Topology, request *api.ListMetersRequest, visit func(*api.MeterPage) error) error {
+// EachPage visits every shard's pages, one at a time but in no order. visit may narrow the request for the later ones.
+func EachPage(ctx context.Context, registry Registry, top *api.Topology, request *api.ListMetersRequest, visit func(*api.MeterPage) error) error {
 	var mu sync.Mutex
 	return eachPageAtOnce(ctx, registry, top, func() *api.ListMetersRequest {
 		mu.Lock()
@@ -76,7 +76,7 @@ func eachPageAtOnce(ctx context.Context, registry Registry, top *api.Topology, n
 // NotPutSince counts the current sessions that have not been put since the recovery with some number, and names the meters of up to most.
 func NotPutSince(ctx context.Context, from Registry, top *api.Topology, recovery uint32, most int) (sessions uint64, euis []uint64, err error) {
 	request := &api.ListMetersRequest{UnlessSuperseded: true, UnlessPutSince: recovery}
-	err = eachPage(ctx, from, top, request, func(page *api.MeterPage) error {
+	err = EachPage(ctx, from, top, request, func(page *api.MeterPage) error {
 		for _, listed := range page.Sessions[:min(len(page.Sessions), most-len(euis))] {
 			euis = append(euis, listed.Trouble.GetDevEui())
 		}
@@ -188,7 +188,7 @@ func FindWorst(ctx context.Context, from Registry, limit int) (Worst, error) {
 			meters, request.WorseThan = meters[:limit], meters[limit-1].trouble()
 		}
 	}
-	err = eachPage(ctx, from, top, request, func(page *api.MeterPage) error {
+	err = EachPage(ctx, from, top, request, func(page *api.MeterPage) error {
 		for _, s := range page.Sessions {
 			if t := s.Trouble; s.Info.GetState() != api.SessionState_SESSION_STATE_SUPERSEDED {
 				meters = append(meters, WorstMeter{frame.EUI64(t.GetDevEui()), explain.ProfileName(t.GetProfile()), s.Info.GetType(), t.GetLost(), t.GetRecovered(), Labels{}})

@@ -71,7 +71,7 @@ func parseTime(text string, now time.Time) (_ time.Time, lasts time.Duration, _ 
 	case "today":
 		text = now.UTC().Format(time.DateOnly)
 	}
-	if span, err := parseSpan(text); err == nil && span >= 0 {
+	if span, err := ParseSpan(text); err == nil && span >= 0 {
 		return now.Add(-span), 0, nil
 	}
 	for layout, lasts := range map[string]time.Duration{
@@ -87,8 +87,8 @@ func parseTime(text string, now time.Time) (_ time.Time, lasts time.Duration, _ 
 	return time.Time{}, 0, fmt.Errorf("%q is no time: give a span such as 24h or 7d, a day such as 2026-11-30, or 2026-11-30 08:00 in UTC", text)
 }
 
-// parseSpan also takes whole days.
-func parseSpan(text string) (time.Duration, error) {
+// ParseSpan reads a duration, and also whole days.
+func ParseSpan(text string) (time.Duration, error) {
 	if number, ok := strings.CutSuffix(text, "d"); ok {
 		days, err := strconv.ParseUint(number, 10, 16)
 		return time.Duration(days) * daySeconds * time.Second, err

@@ -6,6 +6,7 @@ import (
 	"io"
 	"iter"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -26,6 +27,9 @@ type Station struct {
 	Figures
 	// Silent counts the meters with an interval that are silent now, and whose last reading it brought.
 	Silent uint64 `json:"silent_meters"`
+	// PerS and DamagedShare are of its recent reports.
+	PerS         float32 `json:"reports_per_s"`
+	DamagedShare float32 `json:"damaged_share"`
 }
 
 // Stations has the longest silent first.
@@ -41,9 +45,14 @@ func NewStations(cluster *api.ClusterStatus, accounts *api.Accounts) Stations {
 			all[a.Station] = Station{EUI: frame.EUI64(a.Station), LastSeen: timeOf(1000 * a.LastReadingUnix), Figures: FiguresOf(a.Tally), Silent: a.SilentMeters}
 		}
 	}
+	lastMs := map[uint64]int64{}
 	for _, node := range cluster.Nodes {
 		for _, known := range node.Stations {
 			s := all[known.Station]
+			if recent := known.Recent; recent != nil && known.LastReportUnixMs >= lastMs[known.Station] {
+				lastMs[known.Station] = known.LastReportUnixMs
+				s.PerS, s.DamagedShare = rateOf(recent, timeOf(node.NowUnixMs).Sub(timeOf(known.LastReportUnixMs))), hundredths(float64(recent.Damaged/recent.Reports))
+			}
 			s.EUI, s.Connected = frame.EUI64(known.Station), s.Connected || known.Connected
 			s.Reports, s.Damaged, s.Refused = s.Reports+known.Reports, s.Damaged+known.Damaged, s.Refused+known.Refused
 			if seen := timeOf(known.LastReportUnixMs).Truncate(time.Second); seen.After(s.LastSeen) {
@@ -57,14 +66,22 @@ func NewStations(cluster *api.ClusterStatus, accounts *api.Accounts) Stations {
 	return Stations{list}
 }
 
+// rateOf lets the rate fade during a silence, which the nodes' figures leave out.
+func rateOf(recent *api.RecentReports, silence time.Duration) float32 {
+	seconds := max(float64(recent.Seconds), 1)
+	return hundredths(float64(recent.Reports) / seconds * math.Exp(-max(silence.Seconds(), 0)/seconds))
+}
+
+func hundredths(x float64) float32 { return float32(math.Round(100*x) / 100) }
+
 func (all Stations) records() iter.Seq[[]string] {
-	records := [][]string{{"station", "connected", "last_seen", "reports", "damaged", "refused", "delivered", "rescued", "lost", "missing", "silent_meters"}}
+	records := [][]string{{"station", "connected", "last_seen", "reports", "damaged", "refused", "delivered", "rescued", "lost", "missing", "silent_meters", "reports_per_s", "damaged_share"}}
 	for _, s := range all.Stations {
 		record := []string{s.EUI.String(), fmt.Sprint(s.Connected), stamp(s.LastSeen)}
 		for _, n := range []uint64{s.Reports, s.Damaged, s.Refused, s.Delivered, s.Rescued, s.Lost, s.Missing, s.Silent} {
 			record = append(record, fmt.Sprint(n))
 		}
-		records = append(records, record)
+		records = append(records, append(record, fmt.Sprintf("%.2f", s.PerS), fmt.Sprintf("%.2f", s.DamagedShare)))
 	}
 	return slices.Values(records)
 }

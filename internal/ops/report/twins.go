@@ -22,7 +22,7 @@ func FindTwins(ctx context.Context, from Registry, meters iter.Seq[*api.Meter]) 
 		return nil, err
 	}
 	var stored []session
-	err = eachPage(ctx, from, top, new(api.ListMetersRequest), func(page *api.MeterPage) error {
+	err = EachPage(ctx, from, top, new(api.ListMetersRequest), func(page *api.MeterPage) error {
 		for _, s := range page.Sessions {
 			stored = append(stored, session{s.Info.GetDevAddr(), s.Trouble.GetDevEui(), s.Info.GetSession()})
 		}

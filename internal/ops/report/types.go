@@ -63,7 +63,7 @@ func noteLiveTypes(ctx context.Context, from Registry, sorted []uint64, types ma
 	if err != nil {
 		return err
 	}
-	return eachPage(ctx, from, top, &api.ListMetersRequest{UnlessSuperseded: true}, func(page *api.MeterPage) error {
+	return EachPage(ctx, from, top, &api.ListMetersRequest{UnlessSuperseded: true}, func(page *api.MeterPage) error {
 		for _, s := range page.Sessions {
 			if _, wanted := slices.BinarySearch(sorted, s.Trouble.GetDevEui()); wanted {
 				types[s.Trouble.GetDevEui()] = unique.Make(s.Info.GetType()).Value() // millions share a few

@@ -12,6 +12,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
@@ -29,6 +30,9 @@ func (s Service) ChangeTopology(ctx context.Context, change *api.TopologyChange)
 func (s Service) changeTopology(ctx context.Context, change *api.TopologyChange) (*api.Topology, error) {
 	if _, err := proto.Marshal(change); err != nil { // unlike the API's codec, this refuses text that is not UTF-8
 		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	if change.GetAlarms() != nil && !topology.Has(s.Layout.Get(), levels.AlarmSettings) {
+		return nil, status.Error(codes.FailedPrecondition, "alarms can be set and acknowledged once the upgrade is final: run 'reweave cluster finalize'")
 	}
 	if err := s.checkSplit(ctx, change); err != nil {
 		return nil, err
@@ -58,7 +62,7 @@ func (s Service) changeTopology(ctx context.Context, change *api.TopologyChange)
 		return nil, err
 	}
 	s.Layout.Adopt(result.Topology)
-	if change.GetRecover() != nil || change.GetSetBackups() != nil { // a credential that it admits may be used at once, on any node, and any must record the next erasure
+	if change.GetRecover() != nil || change.GetSetBackups() != nil || change.GetAlarms() != nil { // the caller's next step relies on these, on any node
 		s.awaitSpread(ctx, result.Topology)
 	}
 	return result.Topology, nil

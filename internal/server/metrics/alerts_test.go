@@ -5,12 +5,15 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
 )
 
 // Each selector in the example alerts must match a series that a node exports,
 // and the manual must list every metric.
 func TestAlertsAndDocsUseRealMetrics(t *testing.T) {
-	text := scrape(busyNode())
+	text := scrape(busyNode()) + scrapeStations(&api.StationStatus{LastReportUnixMs: time.Now().UnixMilli()})
 	read := func(path string) string {
 		content, err := os.ReadFile("../../../" + path)
 		if err != nil {

@@ -80,6 +80,8 @@ func (e emitter) health(r *health.Report) {
 	e.gauge("reweave_short_spools", "Stations whose spools hold under eight hours of an outage.", float64(len(r.Spools.Short())))
 	e.gauge("reweave_alerts", "Problems that reweave status lists for the whole cluster, as this node last saw it.", float64(len(r.Problems)))
 	e.gauge("reweave_nodes_answering", "The nodes whose status this one then got. Where nodes disagree, believe one that got the most.", float64(r.Answering()))
+	e.gauge("reweave_acknowledged_problems", "Further problems, which an operator has acknowledged.", float64(len(r.Acknowledged)))
+	e.stationFaults(r.FaultyStations)
 	counts := map[[2]string]float64{}
 	for _, p := range r.Problems {
 		counts[[2]string{cmp.Or(p.Kind, "other"), string(p.Risk)}]++

@@ -45,7 +45,7 @@ func busyNode() *Node {
 	n.Searched("quick", time.Millisecond)
 	n.SearchDropped()
 	n.WatchYields(func(tell func(string, uint64, uint64, uint64)) { tell("full/no_meter/once", 3, 2, 1) })
-	n.SetHealth(health.Report{CrowdedZones: []topology.Crowding{{Zone: "a", Groups: 2}}, Problems: []health.Problem{{Kind: "silence", Risk: health.Losing}, {Risk: health.AtRisk}, {Kind: "upgrade_not_final", Risk: health.AtRisk}}})
+	n.SetHealth(health.Report{FaultyStations: []health.StationFault{{Station: 7, Fault: health.StationDown}}, CrowdedZones: []topology.Crowding{{Zone: "a", Groups: 2}}, Problems: []health.Problem{{Kind: "silence", Risk: health.Losing}, {Risk: health.AtRisk}, {Kind: "upgrade_not_final", Risk: health.AtRisk}}})
 	n.WatchLevel(func() admit.Level { return admit.Batch })
 	n.WatchWaiting(func() int { return 12e6 })
 	n.WatchPlainRepair(func() (_, _, _ float64) { return 3, 2, 1 }, func() uint64 { return 4 })

@@ -50,6 +50,9 @@ type traffic struct {
 type station struct {
 	position *api.Position
 	lastMs   int64
+	recent   recent
+	// counted is what this node's own counts were at the last Observe.
+	counted struct{ reports, damaged uint64 }
 	// resending is its answer to this cluster's restore. A backup leaves that out.
 	resending *api.Resending
 	// elsewhere means that another node has a connection to it, and so speaks for it.
@@ -135,6 +138,9 @@ func (r *Roster) mergeStation(told *api.StationStatus) *station {
 	}
 	if s != nil && told.LastReportUnixMs >= s.lastMs {
 		s.lastMs, s.position = told.LastReportUnixMs, cmp.Or(told.Position, s.position)
+		if told.Recent != nil {
+			s.recent = recentOf(told.Recent)
+		}
 	}
 	if s != nil {
 		s.resending = topology.BetterAnswer(s.resending, told.Resending)
@@ -148,7 +154,7 @@ func (r *Roster) Observe(heard []*api.StationStatus, started time.Time) {
 	defer r.mu.Unlock()
 	r.all = r.earlier
 	for _, told := range heard {
-		r.mergeStation(told)
+		r.observe(told)
 		r.all.reports += told.Reports
 	}
 	// A silence does not count towards the mean rate, which says how much is missed during it.
@@ -157,6 +163,17 @@ func (r *Roster) Observe(heard []*api.StationStatus, started time.Time) {
 		lastMs = max(lastMs, s.lastMs)
 	}
 	r.all.seconds += time.UnixMilli(lastMs).Sub(started.Truncate(time.Millisecond)).Seconds()
+}
+
+func (r *Roster) observe(told *api.StationStatus) {
+	gap := time.Second // its first reports have come since the last look
+	if s := r.stations[told.Station]; s != nil {
+		gap = time.Duration(max(told.LastReportUnixMs-s.lastMs, 0)) * time.Millisecond
+	}
+	if s := r.mergeStation(told); s != nil && told.Reports > s.counted.reports {
+		s.recent.add(told.Reports-s.counted.reports, told.Damaged-s.counted.damaged, gap)
+		s.counted.reports, s.counted.damaged = told.Reports, told.Damaged
+	}
 }
 
 // Learn takes what the other nodes know, from a status with detail, and forgets what is too old.
@@ -211,7 +228,7 @@ func (r *Roster) Describe(status *api.NodeStatus, whole bool, now time.Time) {
 		listed[live.Station] = true
 		if s := r.stations[live.Station]; s != nil {
 			live.LastReportUnixMs, live.Position = max(live.LastReportUnixMs, s.lastMs), cmp.Or(live.Position, s.position)
-			live.Resending = topology.BetterAnswer(live.Resending, s.resending)
+			live.Resending, live.Recent = topology.BetterAnswer(live.Resending, s.resending), s.recent.proto()
 		}
 	}
 	status.Stations = append(status.Stations, r.listStations(func(eui uint64, s *station) bool { return !listed[eui] && (whole || !s.elsewhere) })...)
@@ -246,7 +263,7 @@ func (r *Roster) Occasional(now time.Time) []*api.Holder {
 func (r *Roster) listStations(wanted func(uint64, *station) bool) (list []*api.StationStatus) {
 	for eui, s := range r.stations {
 		if wanted(eui, s) {
-			list = append(list, &api.StationStatus{Station: eui, Position: s.position, LastReportUnixMs: s.lastMs, Resending: s.resending})
+			list = append(list, &api.StationStatus{Station: eui, Position: s.position, LastReportUnixMs: s.lastMs, Resending: s.resending, Recent: s.recent.proto()})
 		}
 	}
 	slices.SortFunc(list, func(a, b *api.StationStatus) int { return cmp.Compare(a.Station, b.Station) })

@@ -1,7 +1,7 @@
 // The cluster's state: problems, nodes, shards, consumers and worst-served meters.
 
 import { $, details, element, fill, fillUnlessInUse, link, prose, table } from "./draw.js";
-import { bytes, count, plural } from "./numbers.js";
+import { bytes, count, plural, when } from "./numbers.js";
 
 const risks = { safe: "data is safe", at_risk: "data at risk", losing: "losing data" };
 
@@ -20,7 +20,9 @@ export function showHealth(health, loads) {
   $("#risk").textContent = `Expected wrong deliveries: ${risk ? risk.toExponential(1) : 0} in ${hours} hours, with a cap of 0.00095 a year`;
 
   fill($("#problems"), ...health.problems.map((p) => element("li", p.risk === "losing" ? "unavailable" : p.state,
-    element("span", `pill ${p.risk}`, risks[p.risk]), " ", element("b", "", p.what), " ", p.data, " ", ...prose(p.do ?? ""), ...details(p.details ?? []))));
+    element("span", `pill ${p.risk}`, risks[p.risk]), " ", element("b", "", p.what), " ", p.data, " ", ...prose(p.do ?? ""), ...details(p.details ?? []))),
+  ...(health.acknowledged ?? []).map(({ acknowledged: { until, note }, ...p }) => element("li", "quiet",
+    element("span", "pill", "acknowledged"), ` ${p.what} It raises no alarm ${until ? `until ${when(until)}` : "for good"}. `, note ?? "", ...details(p.details ?? []))));
 
   fill($("#nodes"), table(["Node", "State", "Leads", "Acked/s", "Refused/s", "Wait", "Cores", "Memory", "Disk free"], health.nodes.map((n) => {
     const name = element("span", "", `${n.id}`);

@@ -46,17 +46,25 @@ follow($("#packets"), ["eui", "fcnt", "session"], (wanted, signal) => {
   return explain(wanted, packets, signal);
 });
 
-// explain asks until the cluster answers.
-async function explain(wanted, packets, signal) {
+// explain asks until the cluster answers, and then now and again, since the meter may be erased. Told is the last answer.
+async function explain(wanted, packets, signal, told) {
+  const leastPauseMs = 3000, pauseFactor = 20, mostPauseMs = 30_000, began = Date.now();
+  const again = (answer) => setTimeout(() => signal.aborted || explain(wanted, packets, signal, answer),
+    Math.min(Math.max(leastPauseMs, pauseFactor * (Date.now() - began)), mostPauseMs));
+  if (told && document.hidden) return void again(told);
   try {
-    const story = await ask("explain", wanted, signal);
+    const story = await ask("explain", wanted, signal), answer = JSON.stringify(story);
+    if (story.erased) packets = [];
+    again(answer);
+    if (answer === told) return;
     const others = (story.other_sessions ?? []).map((session) =>
       element("p", "", link({ ...wanted, session }, "", `Show the reading with counter ${wanted.fcnt} of session ${session}`)));
     others.push(...(story.passed_in ?? []).map((session) => element("p", "", link({ ...wanted, session }, "", `Look for counter ${wanted.fcnt} in session ${session}`))));
     show(story.packets.length || !packets.length ? { notes: [...say(story.summary), ...others], packets: story.packets } : { notes: [], packets });
   } catch (error) {
     if (signal.aborted) return;
-    show({ notes: trouble(error), packets });
+    if (told && !error.lasting) return void again(told);
+    show({ notes: trouble(error), packets: error.lasting ? [] : packets });
     askAgain(error, signal, () => explain(wanted, packets, signal));
   }
 }

@@ -46,8 +46,9 @@ export function keepAnswer(container, question, form, signal, draw) {
   const leastPauseMs = 2000, pauseFactor = 10, mostPauseMs = 30_000;
   const repeat = async (first) => {
     const began = Date.now();
-    if (first || !document.hidden) await fillWithAnswer(container, question, form, signal, draw);
-    setTimeout(() => signal.aborted || repeat(false), Math.min(Math.max(leastPauseMs, pauseFactor * (Date.now() - began)), mostPauseMs));
+    const error = (first || !document.hidden) && await fillWithAnswer(container, question, form, signal, draw);
+    const costMs = error ? 0 : Date.now() - began; // an outage's wait says nothing of the cost
+    setTimeout(() => signal.aborted || repeat(false), Math.min(Math.max(leastPauseMs, pauseFactor * costMs), mostPauseMs));
   };
   showSearching(container);
   return repeat(true);
