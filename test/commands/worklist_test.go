@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/long"
@@ -39,7 +38,7 @@ func TestTheOperatorIsToldWhereToSendACrew(t *testing.T) {
 			case i == never, fcnt > 2 && (i < each || i == flat), i == hidden && fcnt%2 == 1:
 				continue
 			case i/each == 1 && i%each < 8:
-				r.Crc, r.Marks = api.RadioCRC_RADIO_CRC_BAD, 2
+				r.Frame[20] ^= 0x55
 			}
 			s.check(stations[i/each].Offer(r, time.Time{}))
 		}

@@ -45,7 +45,7 @@ func busyNode() *Node {
 	n.Searched("quick", time.Millisecond)
 	n.SearchDropped()
 	n.WatchYields(func(tell func(string, uint64, uint64, uint64)) { tell("full/no_meter/once", 3, 2, 1) })
-	n.SetHealth(health.Report{FaultyStations: []health.StationFault{{Station: 7, Fault: health.StationDown}}, CrowdedZones: []topology.Crowding{{Zone: "a", Groups: 2}}, Problems: []health.Problem{{Kind: "silence", Risk: health.Losing}, {Risk: health.AtRisk}, {Kind: "upgrade_not_final", Risk: health.AtRisk}}})
+	n.SetHealth(health.Report{FaultyStations: []health.StationFault{{Station: 7, Fault: health.StationDown}}, CrowdedZones: []topology.Crowding{{Zone: "a", Groups: 2}}, Problems: []health.Problem{{Kind: "silence", Risk: health.Losing}, {Risk: health.AtRisk}, {Kind: health.StationDown, Risk: health.AtRisk}, {Kind: "upgrade_not_final", Risk: health.AtRisk}}})
 	n.WatchLevel(func() admit.Level { return admit.Batch })
 	n.WatchWaiting(func() int { return 12e6 })
 	n.WatchPlainRepair(func() (_, _, _ float64) { return 3, 2, 1 }, func() uint64 { return 4 })
@@ -60,7 +60,7 @@ func TestScrape(t *testing.T) {
 		`reweave_readings_total{outcome="clean"}`:                   10,
 		`reweave_reports_unrecoverable_total{reason="too_damaged"}`: 3,
 		`reweave_sessions`: 7,
-		`reweave_alerts`:   3,
+		`reweave_alerts`:   4,
 		`reweave_problems{kind="silence",risk="losing"}`:          1,
 		`reweave_problems{kind="other",risk="at_risk"}`:           1,
 		`reweave_consumer_lag_readings{consumer="bill\"ing\n"}`:   15,
