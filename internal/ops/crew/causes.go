@@ -15,6 +15,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/ops/health"
+	"fernmoor.example/reweave/internal/ops/report"
 )
 
 // Cause is why a meter is probably in trouble.
@@ -44,10 +45,10 @@ func (c Cause) Remedy() string {
 
 // Meter is one that is silent, or loses readings.
 type Meter struct {
-	DevEUI     frame.EUI64 `json:"dev_eui"`
-	ExternalID string      `json:"external_id,omitempty"`
-	Cause      Cause       `json:"cause"`
-	What       string      `json:"what"`
+	DevEUI frame.EUI64 `json:"dev_eui"`
+	report.Labels
+	Cause Cause  `json:"cause"`
+	What  string `json:"what"`
 	// Gateway has brought most of the readings that the cluster still holds, or else the last one.
 	Gateway frame.EUI64 `json:"gateway,omitzero"`
 	// OtherGateways counts those that have brought any of the rest.
@@ -158,7 +159,6 @@ func diagnose(ctx context.Context, cluster Cluster, suspects []suspect, faults f
 			history, err := cluster.GetMeterHistory(ctx, &api.MeterHistoryRequest{DevEui: uint64(s.eui)})
 			if err == nil {
 				meters[i] = s.describe(faults, evidenceOf(history))
-				meters[i].ExternalID = history.Meter.GetExternalId()
 			} else if status.Code(err) != codes.NotFound { // it has just been erased
 				return err
 			}

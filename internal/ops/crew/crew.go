@@ -54,6 +54,9 @@ func Ask(ctx context.Context, cluster Cluster, limit int, now time.Time) (List, 
 	if list.Meters, err = diagnose(ctx, cluster, found.worst(), faults); err != nil {
 		return List{}, err
 	}
+	if err := label(ctx, cluster, list.Meters); err != nil {
+		return List{}, err
+	}
 	for eui, f := range faults {
 		list.Gateways = append(list.Gateways, Gateway{f, found.behind[eui], f.Remedy()})
 	}
@@ -61,6 +64,18 @@ func Ask(ctx context.Context, cluster Cluster, limit int, now time.Time) (List, 
 		return cmp.Or(trueFirst(a.Raised(), b.Raised()), cmp.Compare(b.Meters, a.Meters), cmp.Compare(a.Station, b.Station))
 	})
 	return list, nil
+}
+
+func label(ctx context.Context, from report.Labeller, meters []Meter) error {
+	euis := make([]uint64, len(meters))
+	for i, m := range meters {
+		euis[i] = uint64(m.DevEUI)
+	}
+	labels, err := from.Labels(ctx, euis...)
+	for i, l := range labels {
+		meters[i].Labels = report.NewLabels(l.GetExternalId(), l.GetTags())
+	}
+	return err
 }
 
 type faults map[frame.EUI64]health.StationFault

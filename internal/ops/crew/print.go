@@ -72,9 +72,9 @@ func (l List) String() string {
 	}
 	for i, m := range l.Meters {
 		if i == 0 {
-			fmt.Fprintln(w, "METER\tEXTERNAL ID\tCAUSE\tGATEWAY\tOTHERS\tLAST READING\tWHAT")
+			fmt.Fprintln(w, "METER\tEXTERNAL ID\tCAUSE\tGATEWAY\tOTHERS\tLAST READING\tWHAT\tTAGS")
 		}
-		row(string(m.Cause), m.Do, m.DevEUI.String(), m.ExternalID, string(m.Cause), m.gateway(), fmt.Sprint(m.OtherGateways), stamp(m.LastReading), m.What)
+		row(string(m.Cause), m.Do, m.DevEUI.String(), m.ExternalID, string(m.Cause), m.gateway(), fmt.Sprint(m.OtherGateways), stamp(m.LastReading), m.What, m.TagsText())
 	}
 	if len(l.Meters) < l.MetersFound {
 		fmt.Fprintf(w, "These are %s of %s meters. `--limit 0` lists them all.\n", humanize.Comma(int64(len(l.Meters))), humanize.Comma(int64(l.MetersFound)))
@@ -88,13 +88,13 @@ func (l List) String() string {
 func (l List) WriteCSV(to io.Writer) error {
 	out := csv.NewWriter(to)
 	write := func(cells ...string) { _ = out.Write(cells) } // Error has the first failure
-	write("visit", "eui", "external_id", "cause", "gateway", "other_gateways", "meters", "latitude", "longitude", "last_heard", "what", "do")
+	write("visit", "eui", "external_id", "cause", "gateway", "other_gateways", "meters", "latitude", "longitude", "last_heard", "what", "do", "tags")
 	for _, g := range l.Gateways {
 		latitude, longitude := g.place()
-		write("gateway", g.Station.String(), "", g.Fault, g.Station.String(), "", fmt.Sprint(g.Meters), latitude, longitude, stamp(g.LastReport), g.what(), g.Do)
+		write("gateway", g.Station.String(), "", g.Fault, g.Station.String(), "", fmt.Sprint(g.Meters), latitude, longitude, stamp(g.LastReport), g.what(), g.Do, "")
 	}
 	for _, m := range l.Meters {
-		write("meter", m.DevEUI.String(), meterlist.Inert(m.ExternalID), string(m.Cause), m.gateway(), fmt.Sprint(m.OtherGateways), "", "", "", stamp(m.LastReading), m.What, m.Do)
+		write("meter", m.DevEUI.String(), meterlist.Inert(m.ExternalID), string(m.Cause), m.gateway(), fmt.Sprint(m.OtherGateways), "", "", "", stamp(m.LastReading), m.What, m.Do, m.TagsCell())
 	}
 	out.Flush()
 	return out.Error()

@@ -40,8 +40,8 @@ func (l Labels) inOrder() (tags []*api.Tag) {
 	return tags
 }
 
-// tagsText is for a terminal.
-func (l Labels) tagsText() string {
+// TagsText is for a terminal.
+func (l Labels) TagsText() string {
 	var pairs []string
 	for _, t := range l.inOrder() {
 		pairs = append(pairs, t.Name+"="+t.Value)
@@ -49,5 +49,5 @@ func (l Labels) tagsText() string {
 	return Printable(strings.Join(pairs, ", "))
 }
 
-// tagsCell is for CSV. It needs no guard from a spreadsheet, and a database loads it as it is.
-func (l Labels) tagsCell() string { return string(api.TagsAsJSON(l.inOrder())) }
+// TagsCell is for CSV. It needs no guard from a spreadsheet, and a database loads it as it is.
+func (l Labels) TagsCell() string { return string(api.TagsAsJSON(l.inOrder())) }

@@ -55,7 +55,7 @@ func (m Meter) String() string {
 		fmt.Fprintf(&b, "Meter %s has the external id %s.\n", m.DevEUI, m.ExternalID)
 	}
 	if m.Tags != nil {
-		fmt.Fprintf(&b, "Its tags are %s.\n", m.tagsText())
+		fmt.Fprintf(&b, "Its tags are %s.\n", m.TagsText())
 	}
 	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "SESSION\tDEV ADDR\tSHARD\tPROFILE\tPORT\tCONFIRMED\tADR\tNEXT FCNT\tBYTES\tOTHER FORMATS\tTYPE\tSENDS\tINTERVAL\tSTATE")

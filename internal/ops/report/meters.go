@@ -228,9 +228,9 @@ func (w Worst) records(name func(string) string, tags func(Labels) string) iter.
 	}
 }
 
-func (w Worst) String() string { return asText(w.records(Printable, Labels.tagsText)) }
+func (w Worst) String() string { return asText(w.records(Printable, Labels.TagsText)) }
 
 // WriteCSV writes a row for each meter.
 func (w Worst) WriteCSV(to io.Writer) error {
-	return asCSV(to, w.records(meterlist.Inert, Labels.tagsCell))
+	return asCSV(to, w.records(meterlist.Inert, Labels.TagsCell))
 }
