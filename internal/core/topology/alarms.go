@@ -43,9 +43,9 @@ func changeAlarms(t *api.Topology, change *api.AlarmChange) (*api.Topology, erro
 	return next, nil
 }
 
-// merged returns both lists in order, without the old ones that a new one equals.
-func merged[T any](old, new []T, order func(a, b T) int) []T {
-	all := slices.Concat(new, old)
+// merged returns both lists in order, without the stored ones that a given one equals.
+func merged[T any](stored, given []T, order func(a, b T) int) []T {
+	all := slices.Concat(given, stored)
 	slices.SortStableFunc(all, order)
 	return slices.CompactFunc(all, func(a, b T) bool { return order(a, b) == 0 })
 }

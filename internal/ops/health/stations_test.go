@@ -73,7 +73,7 @@ func TestAStationIsJudgedAgainstTheOthers(t *testing.T) {
 		"one has had bad luck": {func(_ *api.ClusterStatus, ss all) {
 			ss[0].Recent = &api.RecentReports{Reports: 32, Damaged: 13, Seconds: 600}
 		}, "", 0},
-		"it has moved to another node, and is mended": {func(s *api.ClusterStatus, ss all) {
+		"it has moved to another node, and is mended": {func(s *api.ClusterStatus, _ all) {
 			s.Nodes[1].Stations = []*api.StationStatus{{Station: 3, LastReportUnixMs: now.Add(-time.Hour).UnixMilli(), Recent: &api.RecentReports{Reports: 9000, Damaged: 9000}}}
 		}, "", 0},
 	} {
