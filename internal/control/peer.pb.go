@@ -883,9 +883,10 @@ type Beacon struct {
 	LoadPercent       uint32  `protobuf:"varint,35,opt,name=load_percent,json=loadPercent,proto3" json:"load_percent,omitempty"`
 	BacklogAffordedMs *uint64 `protobuf:"varint,36,opt,name=backlog_afforded_ms,json=backlogAffordedMs,proto3,oneof" json:"backlog_afforded_ms,omitempty"`
 	BacklogPackMs     *uint64 `protobuf:"varint,37,opt,name=backlog_pack_ms,json=backlogPackMs,proto3,oneof" json:"backlog_pack_ms,omitempty"`
-	// With fsync_us and round_trip_us, these two make a fitness.Wait. Release 0.7 gives none.
+	// With fsync_us and round_trip_us, this makes a fitness.Wait. Release 0.7 gives none.
 	CpuWaitUs *uint32 `protobuf:"varint,50,opt,name=cpu_wait_us,json=cpuWaitUs,proto3,oneof" json:"cpu_wait_us,omitempty"`
-	HeldUs    uint32  `protobuf:"varint,54,opt,name=held_us,json=heldUs,proto3" json:"held_us,omitempty"`
+	// The cores that its machine offers it, times their GHz; 0 if it does not know.
+	Speed float32 `protobuf:"fixed32,54,opt,name=speed,proto3" json:"speed,omitempty"`
 	// Set while it is slow.
 	Relief *api.Relief `protobuf:"bytes,51,opt,name=relief,proto3" json:"relief,omitempty"`
 	// Those of the peers that it hears itself.
@@ -1089,9 +1090,9 @@ func (x *Beacon) GetCpuWaitUs() uint32 {
 	return 0
 }
 
-func (x *Beacon) GetHeldUs() uint32 {
+func (x *Beacon) GetSpeed() float32 {
 	if x != nil {
-		return x.HeldUs
+		return x.Speed
 	}
 	return 0
 }
@@ -2001,7 +2002,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x03day\x18\x01 \x01(\rR\x03day\x12!\n" +
 	"\ras_of_unix_ms\x18\x02 \x01(\x03R\n" +
 	"asOfUnixMs\x120\n" +
-	"\baccounts\x18\x03 \x01(\v2\x14.reweave.v1.AccountsR\baccounts\"\x90\b\n" +
+	"\baccounts\x18\x03 \x01(\v2\x14.reweave.v1.AccountsR\baccounts\"\x8d\b\n" +
 	"\x06Beacon\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12.\n" +
 	"\x05leads\x18\x02 \x03(\v2\x18.reweave.control.v1.LeadR\x05leads\x12\x14\n" +
@@ -2031,8 +2032,8 @@ const file_peer_proto_rawDesc = "" +
 	"\fload_percent\x18# \x01(\rR\vloadPercent\x123\n" +
 	"\x13backlog_afforded_ms\x18$ \x01(\x04H\x00R\x11backlogAffordedMs\x88\x01\x01\x12+\n" +
 	"\x0fbacklog_pack_ms\x18% \x01(\x04H\x01R\rbacklogPackMs\x88\x01\x01\x12#\n" +
-	"\vcpu_wait_us\x182 \x01(\rH\x02R\tcpuWaitUs\x88\x01\x01\x12\x17\n" +
-	"\aheld_us\x186 \x01(\rR\x06heldUs\x12*\n" +
+	"\vcpu_wait_us\x182 \x01(\rH\x02R\tcpuWaitUs\x88\x01\x01\x12\x14\n" +
+	"\x05speed\x186 \x01(\x02R\x05speed\x12*\n" +
 	"\x06relief\x183 \x01(\v2\x12.reweave.v1.ReliefR\x06relief\x12F\n" +
 	"\x0ehears_relieved\x184 \x03(\v2\x1f.reweave.control.v1.HeardReliefR\rhearsRelieved\x12\x1d\n" +
 	"\n" +

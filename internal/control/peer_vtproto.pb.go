@@ -798,12 +798,13 @@ func (m *Beacon) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if m.HeldUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldUs))
+	if m.Speed != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Speed))))
 		i--
 		dAtA[i] = 0x3
 		i--
-		dAtA[i] = 0xb0
+		dAtA[i] = 0xb5
 	}
 	if len(m.FindsLate) > 0 {
 		var pksize2 int
@@ -2274,8 +2275,8 @@ func (m *Beacon) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.HeldUs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldUs))
+	if m.Speed != 0 {
+		n += 6
 	}
 	if m.IndexReady {
 		n += 3
@@ -5026,24 +5027,16 @@ func (m *Beacon) UnmarshalVT(dAtA []byte) error {
 				return fmt.Errorf("proto: wrong wireType = %d for field FindsLate", wireType)
 			}
 		case 54:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HeldUs", wireType)
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Speed", wireType)
 			}
-			m.HeldUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.HeldUs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
 			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Speed = float32(math.Float32frombits(v))
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IndexReady", wireType)

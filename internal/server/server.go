@@ -18,6 +18,7 @@ import (
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/server/node"
 	"fernmoor.example/reweave/internal/server/roster"
+	"fernmoor.example/reweave/internal/server/supply"
 	"fernmoor.example/reweave/internal/store/marks"
 	"fernmoor.example/reweave/internal/store/protofile"
 	"fernmoor.example/reweave/internal/store/vfs"
@@ -63,7 +64,7 @@ func Run(ctx context.Context, cfg Config) error {
 	n, err := node.Join(ctx, node.Config{
 		Settings: cfg.Settings, ID: id, Cluster: cfg.Credential.ClusterID(), Logger: s.Logger, Sweeping: cfg.Sweeping,
 		FS: vfs.System, Process: loop.System, Network: s, Cores: cores, CPUTime: cpuTime, Memory: memory(), MemoryUsed: memoryUsed,
-		StorageKeys: cfg.Credential.StorageKeys,
+		StorageKeys: cfg.Credential.StorageKeys, Supply: supply.OfProcess(cores, cpuTime),
 	})
 	s.doorman.close()
 	if err != nil {

@@ -1,35 +1,37 @@
 package fitness
 
-import (
-	"time"
+import "time"
 
-	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/timing"
-)
-
-// Cores is a node's use of CPU, for operators. No verdict rests on it, since a slow core looks like a busy one.
-type Cores struct{ Used, Available float64 }
-
-// coreMeter finds what a node really gets of its cores: whatever it uses while its work queues.
-type coreMeter struct {
-	at, spent     time.Duration
-	lately, usual float64 // means over about a second, and about ten
-	whileLate     float64
+// Supply is what a machine's processors offer a node, whether or not it uses them. The zero value is unknown.
+type Supply struct {
+	Cores float64
+	// Clock is about their GHz.
+	Clock float64
 }
 
-func (m *coreMeter) measure(o *Observations, wait Wait, relief Relief) Cores {
+// Cores is a node's use of CPU, and what it could use.
+type Cores struct{ Used, Available float64 }
+
+// coreMeter smooths a node's use of CPU and its supply.
+type coreMeter struct {
+	at, spent time.Duration
+	used      float64 // over about ten seconds
+	available float64 // over about one
+	speed     float64 // cores times their clock, over about speedLasts
+}
+
+// speedLasts evens out the steps of 10 ms in which a kernel tells of idle time.
+const speedLasts = 300 * time.Millisecond
+
+func (m *coreMeter) measure(o *Observations) Cores {
+	if m.speed == 0 {
+		m.available, m.speed = o.Supply.Cores, o.Supply.Cores*o.Supply.Clock
+	}
 	if elapsed := (o.Now - m.at).Seconds(); elapsed > 0 {
-		used := (o.CPU - m.spent).Seconds() / elapsed
-		m.lately += (used - m.lately) * min(elapsed, 1)
-		m.usual += (used - m.usual) * min(elapsed/10, 1)
+		m.used += ((o.CPU-m.spent).Seconds()/elapsed - m.used) * min(elapsed/10, 1)
+		m.available += (o.Supply.Cores - m.available) * min(elapsed, 1)
+		m.speed += (o.Supply.Cores*o.Supply.Clock - m.speed) * min(elapsed/speedLasts.Seconds(), 1)
 		m.at, m.spent = o.Now, o.CPU
 	}
-	if m.whileLate = max(m.whileLate, m.lately); wait.CPU >= timing.Late {
-		m.whileLate = m.lately
-	}
-	available := float64(o.Cores)
-	if relief.Cause == api.Resource_RESOURCE_CPU {
-		available = min(available, m.whileLate)
-	}
-	return Cores{min(m.usual, available), available}
+	return Cores{min(m.used, m.available), m.available}
 }

@@ -22,9 +22,9 @@ type Observations struct {
 	// Queued is the longest that its leaders, its followers or its search have been waiting for a core.
 	Queued   time.Duration
 	Stations int
-	// By the time Now, it has had so much CPU on so many Cores. Those are 0 if it does not know.
+	// By the time Now, it has had so much CPU. That is 0 if it does not know.
 	Now, CPU time.Duration
-	Cores    int
+	Supply   Supply
 	// Weighed says that every node shares the leaders out by weight, so that this one may give up a part of them.
 	Weighed bool
 
@@ -61,6 +61,8 @@ type Assessment struct {
 	Wait   Wait
 	Relief Relief
 	Cores  Cores
+	// Speed is its cores times their clock, for its peers to compare with theirs. It is 0 if that is unknown.
+	Speed float64
 	// LeastRoundTrip is the network's own, with no wait in any queue.
 	LeastRoundTrip time.Duration
 	Peers          map[uint32]Peer
@@ -95,12 +97,12 @@ func (j *Judge) Assess(o *Observations, now time.Duration) *Assessment {
 	ready := j.ready.judge(o.replicasReady(), o.Unreachable == 0, passed)
 	j.started = j.started || ready
 	serving := j.serving.judge(j.holdings.judge(o), j.started && o.reachesEnough(), passed)
-	wait := j.meter.measure(o)
-	j.peers = judgePeers(j.peers, o, j.meter.mean, passed)
-	j.pace.judge(o, wait, &j.meter, j.started)
+	wait, cores := j.meter.measure(o), j.cores.measure(o)
+	j.peers = judgePeers(j.peers, o, j.meter.mean, j.cores.speed, passed)
+	j.pace.judge(o, wait, j.meter.mean, besidePeers(j.cores.speed, o.Alive), j.started)
 
 	a := &Assessment{Started: j.started, Peers: j.peers, Lost: lostPeers(o, j.peers), Wait: j.meter.mean, Relief: j.pace.Relief, LeastRoundTrip: slices.Min(j.meter.trips[:])}
-	a.Cores = j.cores.measure(o, a.Wait, a.Relief)
+	a.Cores, a.Speed = cores, j.cores.speed
 	a.Door, a.Mustering = j.door.judge(o, passed), j.muster.judge(o, passed)
 	if a.Mustering {
 		a.Door = Shut

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/timing"
 )
 
@@ -44,20 +45,23 @@ func (r Relief) Aside() bool { return r.Steps > 0 && r.Cause != api.Resource_RES
 func (r Relief) Starved() bool { return r.Weight() == 0 && r.Cause == api.Resource_RESOURCE_CPU }
 
 const (
-	// A node is late while its wait is over timing.Late, and lateFactor times that of most peers. So nothing moves when all are busy.
+	// A disk or a link is late while its wait is over timing.Late, and lateFactor times that of most peers.
 	lateFactor = 4
-	// In an overload, the queue gathers at whichever node is a little slower, and the others' stay short on full cores.
-	// So work that is short of CPU moves only to nodes whose own hardly waits, unless the processor itself is slow.
+	// A wait for a core shows no slow machine: in an overload the queue gathers at any node. So it is late
+	// only on a node with under equalFrom of its peers' speed. Each further fifth counts as much again.
+	equalFrom = 0.8
+	// roomUnder is the wait for a core of a node that has time to spare.
 	roomUnder = timing.Late / lateFactor
 	// It gives up more for each stepAfter by which its late looks outweigh the others. No look
 	// counts for over a third of that, so one pause of any length moves nothing.
-	stepAfter = time.Second
+	stepAfter   = time.Second
+	mostOfALook = stepAfter/3 + 1
 	// It takes a step back once it has looked well for leastProbation. Having shed the work may be why it does, so a
 	// step that makes it late again within provenAfter takes twice as long the next time.
 	leastProbation, mostProbation, provenAfter = 5 * time.Second, 160 * time.Second, time.Minute
 )
 
-// pace decides a node's Relief from its waits and its peers'.
+// pace decides a node's Relief from its waits and its speed, beside its peers'.
 type pace struct {
 	Relief
 	late, well time.Duration // what counts towards the next step, each way
@@ -70,9 +74,9 @@ type pace struct {
 	probation time.Duration
 }
 
-// judge takes the wait at one look.
-func (p *pace) judge(o *Observations, now Wait, m *meter, started bool) {
-	elapsed := min(timing.Watch+o.Held, stepAfter/3+1)
+// judge takes the wait at one look, its mean, and the node's speed as a part of its peers'.
+func (p *pace) judge(o *Observations, now, mean Wait, speed float64, started bool) {
+	elapsed := min(timing.Watch+o.Held, mostOfALook)
 	if p.onTrial = max(0, p.onTrial-elapsed); p.onTrial == 0 && p.Steps <= p.failedAt {
 		p.probation = 0
 	}
@@ -81,33 +85,42 @@ func (p *pace) judge(o *Observations, now Wait, m *meter, started bool) {
 		return
 	}
 	cause := now.cause()
+	if speed < equalFrom && now.CPU > timing.Late && now.Disk < timing.Queue {
+		cause = api.Resource_RESOURCE_CPU
+	}
 	if p.Steps < allSteps && foundLate(o.ID, o.Alive, 0) {
 		p.giveUp(allSteps, cause)
 	}
-	usual, known := p.usualWait(o, cause, math.MaxInt64)
-	limit := max(timing.Late, lateFactor*usual.Longest())
-	var lateness float64
-	// A node that starts has its log to replay, which says nothing of its pace.
-	if known && (started || cause != api.Resource_RESOURCE_CPU) {
-		lateness = latenessOf(now, m.mean, usual)
-		// The peers are busy for a second with the work that it has just left them, which says nothing of its own pace.
-		if p.atStep > 0 && now.Longest() > timing.Late {
-			lateness = max(lateness, 1)
-		}
+	usual, known := usualWait(o, math.MaxInt64)
+	var lateness float64 // over 1 for a late look
+	switch {
+	case cause != api.Resource_RESOURCE_CPU && known:
+		lateness = latenessOf(now, usual)
+	case cause == api.Resource_RESOURCE_CPU && speed < equalFrom && started: // a node that starts has its log to replay
+		lateness = float64(now.CPU) / float64(timing.Late)
 	}
 	if p.troubled += timing.Watch + o.Held; lateness > 1 {
-		p.late, p.well = p.late+elapsed, max(0, p.well-leastProbation*elapsed/stepAfter)
-		if p.late >= stepAfter && p.stillLate(o, now, m.mean) {
-			p.stepDown(o, cause, m.mean.Longest(), m.held >= timing.Late || now.Disk >= timing.Queue)
+		p.well = max(0, p.well-leastProbation*elapsed/stepAfter)
+		counts := elapsed
+		if cause == api.Resource_RESOURCE_CPU {
+			counts = time.Duration(float64(elapsed) * (equalFrom - speed) / (1 - equalFrom))
+		}
+		if p.onTrial > 0 { // its speed is in no doubt
+			counts = max(counts, elapsed)
+		}
+		p.late += min(counts, mostOfALook)
+		if p.late >= stepAfter && (cause == api.Resource_RESOURCE_CPU || p.stillLate(o, now)) {
+			p.stepDown(o, cause, mean.Longest(), speed, now.Disk >= timing.Queue)
 		}
 		return
 	}
 	// A full node's wait swings round the limit, so a look that is nearly late makes up for little.
-	if p.late = max(0, p.late-time.Duration((1-lateness)*float64(elapsed))); p.late == 0 && m.mean.Longest() <= limit {
+	limit := max(timing.Late, lateFactor*usual.Longest())
+	if p.late = max(0, p.late-time.Duration((1-lateness)*float64(elapsed))); p.late == 0 && mean.Longest() <= limit {
 		p.troubled, p.atStep = 0, 0
 	}
-	if p.Steps > 0 && 2*now.Longest() <= limit && p.hasRoom(o, m.mean, usual) {
-		if p.well += elapsed; usual.CPU > timing.Late && m.mean.CPU < roomUnder { // the peers need it as much as it needed them
+	if p.Steps > 0 && 2*now.Longest() <= limit && p.hasRoom(o, mean, usual) {
+		if p.well += elapsed; usual.CPU > timing.Late && mean.CPU < roomUnder { // the peers need it as much as it needed them
 			p.well += (leastProbation - stepAfter) * elapsed / stepAfter
 		}
 		p.takeBack(o)
@@ -116,23 +129,14 @@ func (p *pace) judge(o *Observations, now Wait, m *meter, started bool) {
 	}
 }
 
-// latenessOf is over 1 for a late look.
-func latenessOf(now, mean, usual Wait) float64 {
-	limit := max(timing.Late, lateFactor*usual.Longest())
-	switch {
-	case now.cause() != api.Resource_RESOURCE_CPU:
-	case mean.Held > max(roomUnder, lateFactor*usual.Held): // however busy the peers are, they are quicker
-		limit = timing.Late
-	case usual.CPU >= roomUnder:
-		return 0
-	}
-	return float64(now.Longest()) / float64(limit)
+func latenessOf(now, usual Wait) float64 {
+	return float64(now.Longest()) / float64(max(timing.Late, lateFactor*usual.Longest()))
 }
 
 // stillLate goes only by news that was sent after the trouble began. When the whole network slows down, the peers' good news is still on its way.
-func (p *pace) stillLate(o *Observations, now, mean Wait) bool {
-	usual, known := p.usualWait(o, now.cause(), p.troubled-3*timing.Watch)
-	return known && latenessOf(now, mean, usual) > 1
+func (p *pace) stillLate(o *Observations, now Wait) bool {
+	usual, known := usualWait(o, p.troubled-3*timing.Watch)
+	return known && latenessOf(now, usual) > 1
 }
 
 // hasRoom is strict with the CPU. The wait for a core stays short until the cores are nearly
@@ -142,49 +146,54 @@ func (p *pace) hasRoom(o *Observations, mean, usual Wait) bool {
 	return len(o.Alive) > 0 && (p.Cause != api.Resource_RESOURCE_CPU || mean.CPU <= usual.CPU+roomUnder/4 && !behind)
 }
 
-// usualWait returns a wait that most of the peers are within, if they could take this node's work.
-// Work that is short of CPU needs two that have given up no more than this node. Otherwise one busy shard
-// would drive out each node in turn, or the last of them would be left with everything.
-func (p *pace) usualWait(o *Observations, cause api.Resource, longestTrip time.Duration) (usual Wait, known bool) {
-	var waits []Wait
+// usualWait returns a wait that half of the peers are within, of those that could take this node's work.
+func usualWait(o *Observations, longestTrip time.Duration) (usual Wait, known bool) {
+	var cpu, disk, link []time.Duration
 	for id, peer := range o.Alive {
-		if !peer.Unfit && o.RoundTrips[id] <= longestTrip && (cause != api.Resource_RESOURCE_CPU || peer.Relief.GetSteps() <= p.Steps) {
-			waits = append(waits, WaitOf(peer))
+		if w := WaitOf(peer); !peer.Unfit && o.RoundTrips[id] <= longestTrip {
+			cpu, disk, link = append(cpu, w.CPU), append(disk, w.Disk), append(link, w.Link)
 		}
 	}
-	if len(waits) == 0 {
+	if len(cpu) == 0 {
 		return Wait{}, false
 	}
-	most := (len(waits) - 1) / 2
-	if cause == api.Resource_RESOURCE_CPU {
-		most = max(len(o.Alive)/2, 1)
-	}
-	within := func(part func(Wait) time.Duration) time.Duration {
-		slices.SortFunc(waits, func(a, b Wait) int { return cmp.Compare(part(a), part(b)) })
-		return part(waits[min(most, len(waits)-1)])
-	}
-	return Wait{
-		CPU: within(func(w Wait) time.Duration { return w.CPU }), Disk: within(func(w Wait) time.Duration { return w.Disk }),
-		Link: within(func(w Wait) time.Duration { return w.Link }), Held: within(func(w Wait) time.Duration { return w.Held }),
-	}, most < len(waits)
+	return Wait{lowerMedian(cpu), lowerMedian(disk), lowerMedian(link)}, true
 }
 
-// stepDown first gives up all but the leaders, which a fit of a second should not move. Then it halves those.
-// Less work is no cure for a disk or a link, and a node in grave trouble has no time for steps.
-func (p *pace) stepDown(o *Observations, cause api.Resource, wait time.Duration, grave bool) {
+// besidePeers divides a speed by one that most peers have, and two at least, or the last of them would be left with everything.
+// It returns 1 if there is none to go by. Release 0.7 tells no speed.
+func besidePeers(speed float64, alive map[uint32]*control.Beacon) float64 {
+	speeds := make([]float32, 0, len(alive))
+	for _, peer := range alive {
+		if !peer.Unfit {
+			speeds = append(speeds, peer.Speed)
+		}
+	}
+	if speed == 0 || len(speeds) < 2 || lowerMedian(speeds) == 0 {
+		return 1
+	}
+	return speed / float64(lowerMedian(speeds))
+}
+
+func lowerMedian[T cmp.Ordered](values []T) T {
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}
+
+// stepDown gives up at once what a processor of that speed cannot carry, and then more if the wait stays.
+// Less work is no cure for a disk or a link, but a disk is allowed a fit of a second.
+func (p *pace) stepDown(o *Observations, cause api.Resource, wait time.Duration, speed float64, grave bool) {
 	first, draining := p.atStep == 0, wait < p.atStep/2
 	p.late, p.atStep = 0, wait
-	switch gradual := o.Weighed && cause == api.Resource_RESOURCE_CPU; {
-	case draining:
-	case grave || cause == api.Resource_RESOURCE_LINK, !first && wait >= timing.Queue: // its shards refuse reports by then
-		p.giveUp(allSteps, cause)
-	case gradual && p.onTrial > 0: // it was well until it took that step back
-		p.giveUp(p.Steps+1, cause)
-	case first && cause == api.Resource_RESOURCE_CPU && p.Steps == 0:
-		p.giveUp(1, cause)
-	case first:
-	case gradual:
-		p.giveUp(p.Steps+FullWeight/2, cause)
+	switch {
+	case draining, first && cause == api.Resource_RESOURCE_DISK && !grave:
+	case o.Weighed && cause == api.Resource_RESOURCE_CPU:
+		// Following is half of a node's work, and stays. So one at half speed has no time to lead.
+		weight := uint32(max(math.Round(FullWeight*(2*speed-1)), 0))
+		if p.onTrial > 0 && p.Steps > 0 { // it was well until it took that step back
+			weight = FullWeight
+		}
+		p.giveUp(max(p.Steps+1, allSteps-weight), cause)
 	default:
 		p.giveUp(allSteps, cause)
 	}

@@ -21,6 +21,7 @@ type cluster struct {
 	last    []*Assessment
 	beacons map[uint32]*control.Beacon
 	changes []int // of each node's relief
+	speeds  []float64
 
 	// trip gives the round trip between two nodes, the lower first. strain fills in what else a node observes, and says whether it looks at all.
 	trip   func(a, b int) time.Duration
@@ -29,7 +30,7 @@ type cluster struct {
 
 func newCluster() *cluster {
 	const nodes = 3
-	c := &cluster{judges: make([]Judge, nodes), last: make([]*Assessment, nodes), changes: make([]int, nodes), beacons: map[uint32]*control.Beacon{}, trip: quick}
+	c := &cluster{judges: make([]Judge, nodes), last: make([]*Assessment, nodes), changes: make([]int, nodes), beacons: map[uint32]*control.Beacon{}, speeds: []float64{1, 1, 1}, trip: quick}
 	c.run(time.Second)
 	return c
 }
@@ -46,7 +47,7 @@ func (c *cluster) run(d time.Duration) {
 			}
 		}
 		for i := range c.judges {
-			o := &Observations{ID: uint32(i), Shards: 12, Stations: 100, Weighed: true, Alive: maps.Clone(heard), RoundTrips: map[uint32]time.Duration{}}
+			o := &Observations{ID: uint32(i), Shards: 12, Stations: 100, Weighed: true, Now: c.now, Supply: Supply{c.speeds[i], 3}, Alive: maps.Clone(heard), RoundTrips: map[uint32]time.Duration{}}
 			delete(o.Alive, o.ID)
 			for j := range c.judges {
 				if j != i {
@@ -58,7 +59,7 @@ func (c *cluster) run(d time.Duration) {
 			}
 			was := c.relief(i)
 			a := c.judges[i].Assess(o, c.now)
-			b := &control.Beacon{Unfit: a.Unfit != "", Open: !a.Relief.Aside(), Stations: 100, Relief: a.Relief.Proto(), FindsLate: a.FindsLate()}
+			b := &control.Beacon{Unfit: a.Unfit != "", Open: !a.Relief.Aside(), Stations: 100, Relief: a.Relief.Proto(), FindsLate: a.FindsLate(), Speed: float32(a.Speed)}
 			a.Wait.Tell(b)
 			if c.beacons[o.ID], c.last[i] = b, a; a.Relief.Steps != was.Steps {
 				c.changes[i]++
@@ -94,8 +95,9 @@ func onFirst(slow func() time.Duration) func(a, b int) time.Duration {
 	}
 }
 
-// lateUnder makes the first node late while it has given up fewer than so many steps.
+// lateUnder makes the first node late while it has given up fewer than so many steps, and as slow as that implies.
 func (c *cluster) lateUnder(steps uint32) {
+	c.speeds[0] = [...]float64{1, 0.75, 0.75, 0.75, 0.62, 0.4}[steps]
 	c.queue(func(node int) time.Duration {
 		if node == 0 && c.relief(0).Steps < steps {
 			return 400 * ms
@@ -104,16 +106,12 @@ func (c *cluster) lateUnder(steps uint32) {
 	})
 }
 
-func TestANodeShortOfCPUGivesUpItsStationsFirstAndAllItsLeadersWithinFiveSeconds(t *testing.T) {
+func TestANodeShortOfCPUGivesUpEverythingWithinASecond(t *testing.T) {
 	c := newCluster()
-	c.lateUnder(allSteps + 1)
-	c.run(1200 * ms)
-	if a := c.last[0]; !a.Relief.Aside() || a.MoveStations != 100 || a.Relief.Weight() != FullWeight || a.Relief.Cause != api.Resource_RESOURCE_CPU {
+	c.lateUnder(allSteps)
+	c.run(time.Second)
+	if a := c.last[0]; !a.Shed || a.MoveStations != 100 || a.Relief.Cause != api.Resource_RESOURCE_CPU || !c.last[1].Peers[0].Relief.Starved() {
 		t.Errorf("after a second: %+v", a)
-	}
-	c.run(2 * time.Second)
-	if a := c.last[0]; !a.Shed || !c.last[1].Peers[0].Relief.Starved() {
-		t.Errorf("after three: %+v", a)
 	}
 	c.lateUnder(0)
 	if c.run(20 * time.Second); c.relief(0).Steps == 0 {
@@ -124,8 +122,17 @@ func TestANodeShortOfCPUGivesUpItsStationsFirstAndAllItsLeadersWithinFiveSeconds
 	}
 }
 
+func TestASlowNodeThatKeepsUpKeepsItsWork(t *testing.T) {
+	c := newCluster()
+	c.speeds[0] = 0.25
+	if c.run(time.Minute); c.moved() || c.last[0].Cores.Available > 0.26 {
+		t.Errorf("the nodes changed their minds %v times, and it has %+v", c.changes, c.last[0].Cores)
+	}
+}
+
 func TestAGoodLookDoesNotEndATrouble(t *testing.T) {
 	c := newCluster()
+	c.speeds[0] = 0.6
 	c.queue(func(node int) time.Duration {
 		if node > 0 || c.judges[0].pace.atStep > 0 && c.judges[0].pace.late == 0 && c.now%(2*timing.Watch) == 0 {
 			return 5 * ms
@@ -139,6 +146,7 @@ func TestAGoodLookDoesNotEndATrouble(t *testing.T) {
 
 func TestANodeWhoseWaitSwingsRoundTheLimitIsLate(t *testing.T) {
 	c := newCluster()
+	c.speeds[0] = 0.5
 	c.queue(func(node int) time.Duration {
 		return time.Duration(1-min(node, 1)) * (timing.Late*3/4 + c.now%(2*timing.Watch))
 	})
@@ -148,22 +156,33 @@ func TestANodeWhoseWaitSwingsRoundTheLimitIsLate(t *testing.T) {
 }
 
 func TestASlowProcessorGivesUpWorkThoughItsPeersAreFull(t *testing.T) {
-	for held, moves := range map[time.Duration]bool{130 * ms: true, 40 * ms: false} {
+	for speed, weight := range map[float64]int{0.5: 0, 0.75: 2, 0.9: FullWeight} {
 		c := newCluster()
-		c.strain = func(node int, o *Observations) bool {
-			if o.Held, o.Queued = 12*ms, 200*ms; node == 0 {
-				o.Held, o.Queued = held, 600*ms
-			}
-			return true
-		}
-		if c.run(5 * time.Second); c.moved() != moves || c.last[0].Shed != moves {
-			t.Errorf("held up for %v at each look, it has %+v", held, c.relief(0))
+		c.speeds[0] = speed
+		c.queue(func(int) time.Duration { return 600 * ms })
+		if c.run(5 * time.Second); c.relief(0).Weight() != weight || c.changes[1]+c.changes[2] > 0 {
+			t.Errorf("at %g of their speed, it has %+v", speed, c.relief(0))
 		}
 	}
 }
 
+// After an overload, one node is the last to empty its queue. Its timers and beacons are then late too.
+func TestAnEqualNodeIsNeverMovedWhateverItsQueue(t *testing.T) {
+	random, c := rand.New(rand.NewPCG(1, 0)), newCluster()
+	c.strain = func(node int, o *Observations) bool {
+		if o.Supply.Cores = 0.8 + 0.2*random.Float64(); node > 0 {
+			return true
+		}
+		o.Held, o.Queued = 500*ms, 2*time.Second
+		return c.now%(600*ms) == 0
+	}
+	if c.run(10 * time.Minute); c.moved() || c.last[1].Peers[0].Overruled {
+		t.Errorf("the nodes changed their minds %v times", c.changes)
+	}
+}
+
 func TestANodeKeepsWhatItCanCarryAndTriesMoreLessAndLessOften(t *testing.T) {
-	for steps := uint32(1); steps <= allSteps; steps++ {
+	for steps := uint32(3); steps <= allSteps; steps++ {
 		c, right := newCluster(), 0
 		c.lateUnder(steps)
 		c.run(10 * time.Minute)
@@ -181,6 +200,7 @@ func TestANodeKeepsWhatItCanCarryAndTriesMoreLessAndLessOften(t *testing.T) {
 
 func TestANodeWhoseWaitShowsNoRoomTriesNothingMore(t *testing.T) {
 	c := newCluster()
+	c.speeds[0] = 0.7
 	c.queue(func(node int) time.Duration {
 		if node > 0 {
 			return 5 * ms
@@ -226,6 +246,7 @@ func TestANodeTakesWorkBackSoonerFromPeersThatAreLate(t *testing.T) {
 
 func TestOnePauseMovesNothing(t *testing.T) {
 	c := newCluster()
+	c.speeds[0] = 0.5
 	c.strain = func(node int, o *Observations) bool {
 		if node == 0 {
 			o.Held, o.Queued = time.Hour, time.Hour
@@ -241,6 +262,7 @@ func TestOnePauseMovesNothing(t *testing.T) {
 
 func TestABusyShardDoesNotDriveOutEachNodeInTurn(t *testing.T) {
 	c := newCluster()
+	c.speeds = []float64{0.3, 0.6, 1}
 	c.queue(func(node int) time.Duration {
 		if leader := slices.IndexFunc(c.last, func(a *Assessment) bool { return a.Relief.Weight() > 0 }); node == leader {
 			return time.Second
@@ -275,7 +297,7 @@ func TestBesideTheLastReleaseANodeLeadsItsShareOrNothing(t *testing.T) {
 	for _, c.strain = range []func(int, *Observations) bool{
 		func(node int, o *Observations) bool {
 			o.Weighed, o.Queued = false, time.Duration(1-min(node, 1))*400*ms
-			o.Alive = map[uint32]*control.Beacon{1: {LoadPercent: 90}, 2: {LoadPercent: 110}}
+			o.Supply.Cores = min(0.7+float64(node), 1)
 			return true
 		},
 		func(_ int, o *Observations) bool { o.Weighed = false; return true },
@@ -286,7 +308,7 @@ func TestBesideTheLastReleaseANodeLeadsItsShareOrNothing(t *testing.T) {
 			}
 		}
 	}
-	if c.changes[0] != 3 || c.relief(0).Steps > 0 {
+	if c.changes[0] != 2 || c.relief(0).Steps > 0 {
 		t.Errorf("it changed %d times, and has %+v", c.changes[0], c.relief(0))
 	}
 }
@@ -333,6 +355,7 @@ func TestSyncsAndRoundTripsThatWaitForACoreAreBlamedOnTheCPU(t *testing.T) {
 		c.strain = func(node int, o *Observations) bool {
 			if node == 0 {
 				o.Held, o.Queued, o.Disk.Fsync = held, time.Second, time.Second/3
+				o.Supply.Cores = min(float64(30*ms)/float64(held), 1)
 			}
 			return true
 		}
@@ -382,6 +405,7 @@ func TestANodeBehindABacklogStepsAsideThoughAllAreSlow(t *testing.T) {
 
 func TestANodeThatLooksOnceASecondJudgesItselfAtItsThirdLook(t *testing.T) {
 	r := newRig()
+	r.Supply, r.Alive = Supply{0.1, 1}, map[uint32]*control.Beacon{2: {Speed: 1}, 3: {Speed: 1}}
 	r.look()
 	r.Held, r.RoundTrips = time.Second, map[uint32]time.Duration{2: 2 * time.Second, 3: 2 * time.Second}
 	if a := r.after(3 * timing.Watch); !a.Relief.Starved() {

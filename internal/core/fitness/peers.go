@@ -42,7 +42,7 @@ func (a *Assessment) FailingOver() bool {
 }
 
 // judgePeers returns a new map, so that an Assessment never changes.
-func judgePeers(was map[uint32]Peer, o *Observations, own Wait, passed time.Duration) map[uint32]Peer {
+func judgePeers(was map[uint32]Peer, o *Observations, own Wait, speed float64, passed time.Duration) map[uint32]Peer {
 	peers := make(map[uint32]Peer, len(o.Peers))
 	for _, id := range o.Peers {
 		p := was[id]
@@ -60,7 +60,7 @@ func judgePeers(was map[uint32]Peer, o *Observations, own Wait, passed time.Dura
 				p.Estranged = 0
 			}
 		}
-		p.witness.look(beacon, o.RoundTrips[id], own, passed)
+		p.witness.look(beacon, o.RoundTrips[id], own, speed, passed)
 		if p.Overruled = foundLate(id, o.Alive, int(min(p.witness.left, 1))); p.Overruled && p.Relief.Weight() > 0 {
 			p.Relief, p.Fit, fit = Relief{allSteps, api.Resource_RESOURCE_CPU}, false, false
 		}

@@ -10,12 +10,10 @@ import (
 	"fernmoor.example/reweave/internal/core/timing"
 )
 
-// Wait is the one measure of a node's pace: the time that a report loses there, by its cause.
+// Wait is the time that a report loses there, by its cause.
 // It counts only the node's own part, and needs no leader, so it also shows when a node could take work back.
 type Wait struct {
 	CPU, Disk, Link time.Duration
-	// Held is the part of CPU that even a timer waits, up to timing.Late. A long queue adds little to it, and a slow processor much.
-	Held time.Duration
 }
 
 // A report waits for the sync that is under way and then for its own. It travels to its leader, and then to a follower.
@@ -40,22 +38,22 @@ func (w Wait) cause() api.Resource {
 
 // towards is a step of a mean over the last few looks.
 func (w Wait) towards(next Wait) Wait {
-	return Wait{w.CPU + (next.CPU-w.CPU)/4, w.Disk + (next.Disk-w.Disk)/4, w.Link + (next.Link-w.Link)/4, w.Held + (next.Held-w.Held)/4}
+	return Wait{w.CPU + (next.CPU-w.CPU)/4, w.Disk + (next.Disk-w.Disk)/4, w.Link + (next.Link-w.Link)/4}
 }
 
 // WaitOf returns what a beacon says of its sender. Release 0.7 tells of its CPU only by a load that is over 100%.
 func WaitOf(b *control.Beacon) Wait {
 	us := func(n uint32) time.Duration { return time.Duration(n) * time.Microsecond }
-	w := Wait{us(b.GetCpuWaitUs()), syncsInWait * us(b.FsyncUs), tripsInWait * us(b.RoundTripUs), us(b.HeldUs)}
+	w := Wait{us(b.GetCpuWaitUs()), syncsInWait * us(b.FsyncUs), tripsInWait * us(b.RoundTripUs)}
 	if b.CpuWaitUs == nil {
-		w.CPU, w.Held = timing.Late*time.Duration(max(b.LoadPercent, 100)-100)/100, timing.Late
+		w.CPU = timing.Late * time.Duration(max(b.LoadPercent, 100)-100) / 100
 	}
 	return w
 }
 
 // Tell puts a wait into a beacon.
 func (w Wait) Tell(b *control.Beacon) {
-	b.CpuWaitUs, b.HeldUs = new(uint32(w.CPU.Microseconds())), uint32(w.Held.Microseconds())
+	b.CpuWaitUs = new(uint32(w.CPU.Microseconds()))
 	b.FsyncUs, b.RoundTripUs = uint32(w.Disk.Microseconds()/syncsInWait), uint32(w.Link.Microseconds()/tripsInWait)
 }
 
@@ -89,7 +87,7 @@ func (m *meter) measure(o *Observations) Wait {
 		of := func(d, times time.Duration) time.Duration {
 			return times * max(min(d, longestWait/times)-less, 0)
 		}
-		return Wait{min(max(o.Held, o.Queued), longestWait), of(max(o.Disk.Fsync, o.Disk.Unsynced/4), syncsInWait), of(m.trips[0], tripsInWait), min(o.Held, timing.Late)}
+		return Wait{min(max(o.Held, o.Queued), longestWait), of(max(o.Disk.Fsync, o.Disk.Unsynced/4), syncsInWait), of(m.trips[0], tripsInWait)}
 	}
 	m.mean = m.mean.towards(wait(0))
 	return wait(waitsForCore * m.held)

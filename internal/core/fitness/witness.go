@@ -21,7 +21,7 @@ type witness struct {
 }
 
 // look counts only a peer that answers and offers to lead. Others have their own verdicts, and a backlog to fetch afterwards.
-func (w *witness) look(peer *control.Beacon, trip time.Duration, own Wait, passed time.Duration) {
+func (w *witness) look(peer *control.Beacon, trip time.Duration, own Wait, speed float64, passed time.Duration) {
 	w.left = max(0, w.left-passed)
 	if peer == nil {
 		return
@@ -29,7 +29,11 @@ func (w *witness) look(peer *control.Beacon, trip time.Duration, own Wait, passe
 	if w.age += passed; peer != w.last {
 		w.last, w.age, w.gap = peer, 0, w.age
 	}
-	if !peer.Unfit && max(w.age, w.gap, trip) > max(timing.Alive, lateFactor*own.Longest()) {
+	wait := max(w.age, w.gap, trip)
+	if peer.Speed > 0 && float64(peer.Speed) >= equalFrom*speed { // then only silence belies its word: a long queue delays beacons too
+		wait = w.age
+	}
+	if !peer.Unfit && wait > max(timing.Alive, lateFactor*own.Longest()) {
 		if w.late = min(w.late+passed, stepAfter); w.late == stepAfter {
 			w.left = leastProbation
 		}

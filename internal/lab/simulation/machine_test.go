@@ -195,7 +195,7 @@ func (m *machine) start() {
 			l.inspect(in)
 		},
 		Memory: machineMemory, MemoryUsed: func() uint64 { return m.memoryUsed },
-		StorageKeys: m.storageKeys,
+		StorageKeys: m.storageKeys, Supply: l.supply,
 		FS:          m.disk.Mount(l), Process: l, Network: l, Marks: l, Logger: slog.New(lifeLog{life: l}),
 	}
 	if c.coresFill {

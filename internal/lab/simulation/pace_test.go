@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/fitness"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/server/hosted"
@@ -25,6 +27,11 @@ func (l *life) workOn(in hosted.Inspection) {
 
 // usualSlowness fills a node's processor to about three fifths, in a cluster that paced has shaped.
 const usualSlowness = 7 * time.Microsecond
+
+// supply takes a step of a task for as much work as 16 bytes.
+func (l *life) supply() fitness.Supply {
+	return fitness.Supply{Cores: 2, Clock: float64(usualSlowness) / float64(cmp.Or(l.Slowness, usualSlowness)+l.StepCost/16)}
+}
 
 func paced(nodes int) func(*shape) {
 	return func(s *shape) {

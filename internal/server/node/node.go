@@ -138,7 +138,7 @@ func (n *Node) Open() (err error) {
 	steered := steering.Node{
 		ID: n.ID, Process: n.Process, Logger: n.Logger, Memory: n.Memory, MostReplicas: n.mostReplicas, MemoryFull: func() bool { return n.admin.MemoryFull() },
 		Layout: n.layout, Mesh: n.mesh, Router: n.router, Intake: n.intake, Pool: n.searcher.Pool(), Replicas: n.replicas, Metrics: n.metrics,
-		Cores: n.Cores, CPUTime: n.CPUTime, ReviewSearch: n.searcher.Review,
+		CPUTime: n.CPUTime, Supply: n.Supply, ReviewSearch: n.searcher.Review,
 	}
 	steered.UseFormats(n.layout.Get())
 	n.watcher = steering.NewWatcher(steered)

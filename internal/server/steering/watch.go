@@ -38,9 +38,9 @@ type Node struct {
 	// MostReplicas returns how many its memory has room for, or 0 if that is unknown.
 	MostReplicas func() uint32
 	MemoryFull   func() bool
-	Memory       uint64 // the machine's, or 0
-	Cores        int
-	CPUTime      func() time.Duration // may be nil
+	Memory       uint64                // the machine's, or 0
+	CPUTime      func() time.Duration  // may be nil
+	Supply       func() fitness.Supply // may be nil
 	// ReviewSearch is searcher.Searcher.Review.
 	ReviewSearch func(*api.Topology, map[uint32]*control.Beacon) (ready bool)
 
@@ -97,7 +97,7 @@ func (w *Watcher) Run(ctx context.Context) {
 func (w *Watcher) sendBeacon() {
 	w.beacon.Leads = w.Router.Claims()
 	news := proto.CloneOf(&w.beacon)
-	news.Stations, news.FsyncUs, news.RoundTripUs, news.CpuWaitUs, news.HeldUs, news.MostReplicas = 0, 0, 0, nil, 0, 0
+	news.Stations, news.FsyncUs, news.RoundTripUs, news.CpuWaitUs, news.Speed, news.MostReplicas = 0, 0, 0, nil, 0, 0
 	news.LoadPercent, news.BacklogAffordedMs, news.BacklogPackMs = 0, nil, nil
 	w.Mesh.Broadcast(mesh.Beacon, control.Encode(&w.beacon), !proto.Equal(news, w.told))
 	w.Mesh.Flush()
@@ -114,6 +114,7 @@ func (w *Watcher) tick(ctx context.Context) {
 	b := &w.beacon
 	b.TopologyVersion, b.DiskLow, b.Stations, b.Unreachable = top.Version, o.Disk.Full, uint32(o.Stations), o.Unreachable
 	a.Wait.Tell(b)
+	b.Speed = float32(a.Speed)
 	b.Open, b.Unfit, b.Relief = a.Door == fitness.Open && !a.Relief.Aside(), a.Unfit != "", a.Relief.Proto()
 	b.Prefixes, b.MostReplicas, b.MemoryFull, b.MemoryBytes = w.Replicas.Prefixes(), w.MostReplicas(), w.MemoryFull(), w.Memory
 	b.HearsFit, b.HearsUnfit, b.HearsRelieved = fitness.Heard(o.Alive)
@@ -151,7 +152,7 @@ func (w *Watcher) tick(ctx context.Context) {
 	}
 	if a.Relief != was.Relief {
 		w.Logger.Info("the work that it leaves to the others has changed", "steps", a.Relief.Steps, "cause", a.Relief.Cause.String(),
-			"cpu_wait_ms", a.Wait.CPU.Milliseconds(), "disk_wait_ms", a.Wait.Disk.Milliseconds(), "link_wait_ms", a.Wait.Link.Milliseconds())
+			"cores_available", a.Cores.Available, "cpu_wait_ms", a.Wait.CPU.Milliseconds(), "disk_wait_ms", a.Wait.Disk.Milliseconds(), "link_wait_ms", a.Wait.Link.Milliseconds())
 	}
 }
 
@@ -194,8 +195,11 @@ func (w *Watcher) observe(top *api.Topology, held time.Duration) *fitness.Observ
 		Disk:  fitness.Disk{Full: w.Replicas.Disk().Full, Failing: health.Stalled != nil || hosted.Unreadable(w.Replicas) || hosted.ReadsHang(w.Replicas), Fsync: health.FsyncLatency, Unsynced: health.UnsyncedFor},
 		Peers: topology.Peers(top, w.ID), Alive: alive, RoundTrips: map[uint32]time.Duration{},
 	}
-	if w.CPUTime != nil {
-		o.Now, o.CPU, o.Cores = w.lastTick, w.CPUTime(), w.Cores
+	if o.Now = w.lastTick; w.CPUTime != nil {
+		o.CPU = w.CPUTime()
+	}
+	if w.Supply != nil {
+		o.Supply = w.Supply()
 	}
 	for _, group := range live {
 		if !w.Router.Reachable(group) {
