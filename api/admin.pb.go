@@ -3388,7 +3388,7 @@ type Pace struct {
 	// Set while it is slow.
 	Relief *Relief `protobuf:"bytes,4,opt,name=relief,proto3" json:"relief,omitempty"`
 	// The cores that it has used in about the last ten seconds, and those that it can use.
-	// While it is short of CPU, the latter is what it got when it last had work waiting. Both are 0 if it does not know.
+	// The latter leaves out what other programs, the host or a quota take. Both are 0 if it does not know.
 	CoresUsed      float64 `protobuf:"fixed64,5,opt,name=cores_used,json=coresUsed,proto3" json:"cores_used,omitempty"`
 	CoresAvailable float64 `protobuf:"fixed64,6,opt,name=cores_available,json=coresAvailable,proto3" json:"cores_available,omitempty"`
 	// All that its machine has; 0 if it does not know.

@@ -232,6 +232,27 @@ bench_slow() {
 	done
 }
 
+# bench_cliffs runs each of CASES, and needs root. Its loads follow the capacity that it finds.
+bench_cliffs() {
+	go build -o bin/pace ./benchmarks/pace
+	local name
+	local -A flags=(
+		[slow-node]='slow-node'
+		[slow-of-twelve]='-nodes 12 -cores 0.5 slow-node'
+		[half-speed]='-nodes 6 half-speed'
+		[stuck-backlog]='-nodes 12 -cores 0.33 stuck-backlog'
+		[after-overload]='-cores 0.4 after-overload'
+	)
+	for name in ${CASES:-slow-node slow-of-twelve half-speed stuck-backlog after-overload restart-lockout}; do
+		if [[ $name == restart-lockout ]]; then
+			go test -C test/faults -tags faults -count 1 -v -run '^TestRestartUnderACrowd$' -crowd "${CROWD:-4500}" || failed=1
+			continue
+		fi
+		# shellcheck disable=SC2086 # that is a list of flags
+		record "$name" '} + . + {' bin/pace -program "${PROGRAM:-bin/reweave}" -seed "$SEED" ${OVERLOAD:+-overload "$OVERLOAD"} ${flags[$name]}
+	done
+}
+
 bench_growth() {
 	for nodes in ${NODES:-3 6}; do
 		rate=$((RATE * nodes / 3)) play "nodes-$nodes" failover_ms regional-storm 30s --nodes "$nodes" --stations $((600 * nodes)) --kill-at "$KILL_AT"

@@ -18,19 +18,25 @@ type coreMeter struct {
 	used      float64 // over about ten seconds
 	available float64 // over about one
 	speed     float64 // cores times their clock, over about speedLasts
+	unused    float64 // the part of the supply, over as long
 }
 
 // speedLasts evens out the steps of 10 ms in which a kernel tells of idle time.
 const speedLasts = 300 * time.Millisecond
 
+// full reports whether the node has lately used nearly all that it was offered.
+func (m *coreMeter) full() bool { return m.unused < 0.2 }
+
 func (m *coreMeter) measure(o *Observations) Cores {
 	if m.speed == 0 {
-		m.available, m.speed = o.Supply.Cores, o.Supply.Cores*o.Supply.Clock
+		m.available, m.speed, m.unused = o.Supply.Cores, o.Supply.Cores*o.Supply.Clock, 1
 	}
 	if elapsed := (o.Now - m.at).Seconds(); elapsed > 0 {
-		m.used += ((o.CPU-m.spent).Seconds()/elapsed - m.used) * min(elapsed/10, 1)
+		used, weight := (o.CPU-m.spent).Seconds()/elapsed, min(elapsed/speedLasts.Seconds(), 1)
+		m.used += (used - m.used) * min(elapsed/10, 1)
+		m.unused += (max(1-used/max(o.Supply.Cores, 0.01), 0) - m.unused) * weight
 		m.available += (o.Supply.Cores - m.available) * min(elapsed, 1)
-		m.speed += (o.Supply.Cores*o.Supply.Clock - m.speed) * min(elapsed/speedLasts.Seconds(), 1)
+		m.speed += (o.Supply.Cores*o.Supply.Clock - m.speed) * weight
 		m.at, m.spent = o.Now, o.CPU
 	}
 	return Cores{min(m.used, m.available), m.available}

@@ -98,6 +98,9 @@ func (j *Judge) Assess(o *Observations, now time.Duration) *Assessment {
 	j.started = j.started || ready
 	serving := j.serving.judge(j.holdings.judge(o), j.started && o.reachesEnough(), passed)
 	wait, cores := j.meter.measure(o), j.cores.measure(o)
+	if j.cores.full() && wait.Link < wait.CPU { // Go reads the network last, so its round trips wait in the same queue
+		wait.Link = 0
+	}
 	j.peers = judgePeers(j.peers, o, j.meter.mean, j.cores.speed, passed)
 	j.pace.judge(o, wait, j.meter.mean, besidePeers(j.cores.speed, o.Alive), j.started)
 

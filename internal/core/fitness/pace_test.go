@@ -181,6 +181,20 @@ func TestAnEqualNodeIsNeverMovedWhateverItsQueue(t *testing.T) {
 	}
 }
 
+func TestTheRoundTripsOfAFullNodeAreNotBlamedOnItsLink(t *testing.T) {
+	for used, moves := range map[time.Duration]bool{95: false, 50: true} {
+		c := newCluster()
+		c.trip = onFirst(func() time.Duration { return 200 * ms })
+		c.strain = func(node int, o *Observations) bool {
+			o.CPU, o.Queued = (c.now-time.Second)*used/100, time.Duration(1-min(node, 1))*time.Second
+			return true
+		}
+		if c.run(time.Minute); c.moved() != moves {
+			t.Errorf("using %d%% of its core, it has %+v", used, c.relief(0))
+		}
+	}
+}
+
 func TestANodeKeepsWhatItCanCarryAndTriesMoreLessAndLessOften(t *testing.T) {
 	for steps := uint32(3); steps <= allSteps; steps++ {
 		c, right := newCluster(), 0

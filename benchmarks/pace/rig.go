@@ -1,0 +1,127 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"runtime"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/lab/localcluster"
+	"fernmoor.example/reweave/internal/lab/play"
+	"fernmoor.example/reweave/internal/lab/sim"
+)
+
+// rig plays regional storms, each to a new cluster.
+type rig struct {
+	ctx             context.Context
+	program         string
+	nodes           int
+	cores, overload float64
+	seed            uint64
+}
+
+// load is one run. From faultAt on, the first node has a part of its speed. At 0 it is killed.
+type load struct {
+	rate                   float64 // reports a second
+	length, drain, faultAt time.Duration
+	speed                  float64
+}
+
+// capacity returns the reports a second that are taken in an overload.
+func (r *rig) capacity(speed float64) (float64, error) {
+	const settled, length = 8 * second, 16 * second
+	got, err := r.play(load{rate: r.overload, length: length, drain: second, faultAt: second, speed: speed})
+	if err != nil {
+		return 0, err
+	}
+	taken := got.takenPerS(settled, length)
+	if taken > 0.95*r.overload {
+		return 0, fmt.Errorf("the nodes took %.0f reports a second, which is nearly all: raise -overload", taken)
+	}
+	return taken, nil
+}
+
+func (r *rig) play(l load) (result, error) {
+	const copiesEach = 2.96 // reports for one packet in this scenario
+	fleet := sim.Fleet{Seed: r.seed, Format: frame.Default(), Profile: frame.Full}
+	s, err := sim.NewScenario("regional-storm", fleet.Layout().OnAirSize())
+	if err != nil {
+		return result{}, err
+	}
+	s.Seed, s.Profile, s.Meters, s.Stations, s.Rate, s.Duration = r.seed, fleet.Profile, 300_000, 450, l.rate/copiesEach, l.length
+	s.Population = sim.Population{Sources: []sim.Source{sim.Water()}, Earlier: sim.DefaultEarlier}
+	traffic, err := play.FromScenario(fleet, s)
+	if err != nil {
+		return result{}, err
+	}
+	dir, err := os.MkdirTemp("", "pace-")
+	if err != nil {
+		return result{}, err
+	}
+	defer os.RemoveAll(dir)
+	layout := localcluster.Config{
+		Dir: dir, Binary: r.program, Replicas: 3, ReadingBytes: traffic.ReadingBytes(), CoresPerNode: int(r.cores),
+		Specs:      slices.Repeat([]localcluster.NodeSpec{{Wrap: []string{"env", fmt.Sprint("GOMAXPROCS=", max(int(r.cores), 1))}}}, r.nodes),
+		ServeFlags: func(uint32) []string { return []string{"--history-bytes", "300MB"} },
+	}
+	cluster, err := localcluster.Start(r.ctx, layout)
+	if err != nil {
+		return result{}, err
+	}
+	defer cluster.Close()
+
+	// whole is the share of its processors that a sound node has.
+	whole := 1.0
+	config := play.Config{Traffic: traffic, Local: cluster, Interval: 2 * second, Drain: l.drain, OnPoint: func(p play.Point) { log.Print(p) }}
+	if r.cores < 1 {
+		whole = r.cores / float64(runtime.NumCPU())
+		config.During = func(context.Context, time.Time, sim.Fleet) (err error) {
+			for _, n := range cluster.Nodes() {
+				err = errors.Join(err, n.Throttle(whole))
+			}
+			return err
+		}
+	}
+	if l.speed < 1 {
+		config.KillAt, config.Slow = &l.faultAt, l.speed*whole
+	}
+	log.Printf("%.0f reports a second, with the first node at %g of its speed", l.rate, l.speed)
+	got, err := play.Run(r.ctx, config)
+	return result{got}, err
+}
+
+type result struct{ play.Result }
+
+// between returns the intervals that end in some time.
+func (r result) between(from, to time.Duration) []play.Point {
+	return slices.DeleteFunc(slices.Clone(r.Timeline), func(p play.Point) bool { return p.Seconds < from.Seconds()+0.5 || p.Seconds > to.Seconds()+0.5 })
+}
+
+func (r result) takenPerS(from, to time.Duration) (mean float64) {
+	points := r.between(from, to)
+	for _, p := range points {
+		mean += p.AckedPerS / float64(len(points))
+	}
+	return mean
+}
+
+func (r result) worstP99(from, to time.Duration) (ms float64) {
+	for _, p := range r.between(from, to) {
+		ms = max(ms, p.AckP99Ms)
+	}
+	return ms
+}
+
+func (r result) lastAnswer() (at time.Duration) {
+	for _, p := range r.Timeline {
+		if p.AckedPerS > 0 {
+			at = time.Duration(p.Seconds * float64(second))
+		}
+	}
+	return at
+}
