@@ -8,12 +8,9 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/entry"
-	"fernmoor.example/reweave/internal/core/shard/held"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
-	"fernmoor.example/reweave/internal/core/shard/stats"
-	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
 // Apply runs one committed entry. The events are valid until the next call. An error
@@ -122,59 +119,4 @@ func (d *delivery) apply(op *entry.Op, commands *lifecycle) error {
 		command.Return()
 	}
 	return nil
-}
-
-// prefetch brings into the cache what a batch of operations will need.
-func (d *delivery) prefetch(ops []entry.Op) {
-	var (
-		heldSpace [table.WarmBatch]*held.Copy
-		keySpace  [table.WarmBatch]uint64
-	)
-	copies, stations := heldSpace[:0], keySpace[:0]
-	for i := range ops {
-		switch op := &ops[i]; op.Code {
-		case entry.Clean:
-			sessionRows{d.parts}.prefetch(&d.ahead, op.Proof.Session)
-			stations = append(stations, stats.StationKey(op.Reports))
-		case entry.Recovered:
-			sessionRows{d.parts}.prefetch(&d.ahead, op.Proof.Session)
-			d.accounts.Ledgers.Prefetch(&d.ahead, op.Proof.Session)
-		case entry.Judged:
-			_, session, fcnt, _ := record.Peek(op.Data[len(op.Reports):])
-			d.accounts.Prefetch(&d.ahead, session, fcnt)
-		case entry.Resolve:
-			if h := d.held.Get(op.Number); h != nil {
-				copies = append(copies, h)
-			}
-		default:
-		}
-	}
-	for _, h := range copies {
-		d.ahead.AddBytes(h.Report)
-	}
-	d.ahead.Read()
-	d.accounts.WarmStations(stations)
-	d.accounts.Retries.Warm(&d.ahead, appendWatchKeys(make([]stats.WatchKey, 0, table.WarmBatch), ops, d.sessions.Table()))
-}
-
-// appendWatchKeys appends those of the readings that some operations deliver, or judge a copy of.
-func appendWatchKeys(keys []stats.WatchKey, ops []entry.Op, sessions *table.Table) []stats.WatchKey {
-	keyOf := func(finding []byte) stats.WatchKey {
-		_, session, fcnt, _ := record.Peek(finding)
-		return stats.KeyOfWatch(session, fcnt)
-	}
-	for i := range ops {
-		switch op := &ops[i]; op.Code {
-		case entry.Clean, entry.Recovered:
-			if int64(op.Proof.Session) < int64(sessions.Rows()) {
-				keys = append(keys, stats.KeyOfWatch(record.Session(sessions.At(op.Proof.Session)).ID(), op.Proof.FCnt))
-			}
-		case entry.Judged:
-			keys = append(keys, keyOf(op.Data[len(op.Reports):]))
-		case entry.Resolve:
-			keys = append(keys, keyOf(op.Data))
-		default:
-		}
-	}
-	return keys
 }

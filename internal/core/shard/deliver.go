@@ -30,6 +30,7 @@ type delivery struct {
 	fingerprint          frame.Fingerprint
 	stream               frame.KeyStream // that has decrypted payload
 	ahead                table.Prefetch
+	coming               stats.Lookahead
 	arrived              arrivals.Batch
 }
 

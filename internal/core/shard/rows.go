@@ -83,5 +83,4 @@ func (s sessionRows) prefetch(p *table.Prefetch, r table.Row) {
 	p.AddRow(s.sessions.Table(), r)
 	s.counters.Prefetch(p, r)
 	s.traces.Prefetch(p, r)
-	s.accounts.Schedule.PrefetchBeat(p, r)
 }

@@ -47,7 +47,6 @@ type Accounts struct {
 
 	rescues notes
 	counted uint64 // rescues before this number have waited long enough
-	rebuilt hints
 	cleanly cleanDeliveries
 	// rebuiltMs has the latest time at which a rebuilt reading was heard: so far, and as of the last two turns of half
 	// the ring. So no reading whose note has left the ring was heard after the last of the three.
@@ -79,7 +78,7 @@ type namedType struct {
 
 // NewAccounts returns empty ones.
 func NewAccounts(sessions Sessions) *Accounts {
-	as := &Accounts{sessions: sessions, types: newDailyTotals(), stations: newDailyTotals(), rescues: newNotes(), losses: newNotes(), unheard: newNotes()}
+	as := &Accounts{sessions: sessions, types: newDailyTotals(), stations: newDailyTotals(), rescues: newNotes(keyOfReading), losses: newNotes(keyOfSession), unheard: newNotes(keyOfSession)}
 	as.Ledgers, as.Schedule = Ledgers{table.NewSparse(ledgerBytes, ledgerCode{})}, newSchedule(as)
 	as.Bequests = Bequests{as, map[table.Row]bool{}}
 	as.Overview.accounts, as.Retries = as, newRetries(as)
@@ -157,16 +156,12 @@ func (as *Accounts) CountReading(r table.Row, fcnt uint32, first record.Report, 
 		return
 	}
 	as.cleanly.forget(m.ID())
-	as.Overview.mayWorsen(r)
 	if as.rescues.added-as.counted == mostNotes {
 		as.countNextRescue()
 	}
-	as.rescues.push(m.ID(), fcnt, fcnt, o).setRescue(r, air.asPlain, clock)
-	as.rebuilt.add(m.ID(), fcnt)
-	if as.rescues.added%(mostNotes/2) == 0 {
-		as.rebuilt.fill(&as.rescues)
-	}
+	as.rescues.add(m.ID(), fcnt, fcnt, o).setRescue(r, air.asPlain, clock)
 	as.Ledgers.edit(r).markRescued(fcnt)
+	as.Overview.raise(r)
 	as.rebuiltMs[0] = max(as.rebuiltMs[0], uint64(max(first.UnixMs(), 1)))
 	if as.rescues.added%(mostNotes/2) == 0 {
 		copy(as.rebuiltMs[1:], as.rebuiltMs[:])
@@ -175,18 +170,35 @@ func (as *Accounts) CountReading(r table.Row, fcnt uint32, first record.Report, 
 
 // RescueDue reports whether a rebuilt reading has waited long enough for a clean copy.
 func (as *Accounts) RescueDue(clock time.Duration) bool {
-	return as.counted < as.rescues.added && note(as.rescues.At(rowOfNote(as.counted))).clock()+rescueAfter <= clock
+	return as.counted < as.rescues.added && note(as.rescues.At(as.rescues.rowOf(as.counted))).clock()+rescueAfter <= clock
 }
 
 // CountRescues counts all that have.
 func (as *Accounts) CountRescues(clock time.Duration) {
-	for as.RescueDue(clock) {
+	for done := 0; as.RescueDue(clock); done++ {
+		if done%table.WarmBatch == 0 {
+			as.stations.Warm(as.appendKeysToCount(make([]uint64, 0, table.WarmBatch), table.WarmBatch, clock))
+		}
 		as.countNextRescue()
 	}
 }
 
+// appendKeysToCount appends the keys of the stations' accounts that the next few rescues go into, if they are due by some time.
+func (as *Accounts) appendKeysToCount(keys []uint64, count uint64, clock time.Duration) []uint64 {
+	for number := as.counted; number < min(as.counted+count, as.rescues.added); number++ {
+		n := note(as.rescues.At(as.rescues.rowOf(number)))
+		if n.clock()+rescueAfter > clock {
+			break
+		}
+		if o := n.origin(); n[noteStateAt] == noteNew {
+			keys = append(keys, keyOfAccount(o.station, o.day))
+		}
+	}
+	return keys
+}
+
 func (as *Accounts) countNextRescue() {
-	n := note(as.rescues.Edit(rowOfNote(as.counted)))
+	n := note(as.rescues.Edit(as.rescues.rowOf(as.counted)))
 	as.counted++
 	if n[noteStateAt] != noteNew {
 		return
@@ -203,10 +215,7 @@ func (as *Accounts) countNextRescue() {
 // HeardClean notes a clean copy of a reading that has been delivered. If that
 // had been taken for a rescue, it returns the row that its session had then.
 func (as *Accounts) HeardClean(session uint64, fcnt uint32) (_ table.Row, wasRescue bool) {
-	if !as.rebuilt.mayHave(session, fcnt) {
-		return 0, false
-	}
-	n := as.rescues.about(session, fcnt)
+	n := as.rescues.about(keyOf(session, fcnt), session, fcnt)
 	if n == nil || n[noteStateAt] == noteTakenBack {
 		return 0, false
 	}
@@ -233,7 +242,7 @@ func isPastNotes(as *Accounts, r record.Report) bool {
 // It takes back a rescue that has no note, from accounts of the copy's type and day. If the ledger has moved on too, it counts the copy as unchecked.
 func (as *Accounts) Unrescue(r table.Row, fcnt uint32, wasRescue bool, clean record.Report) (wasMarked bool) {
 	if l, m := as.Ledgers.of(r), record.Session(as.sessions.Rows.At(r)); !l.isRescued(fcnt) {
-		if fcnt < l.top() && !l.covers(fcnt) && as.rescues.about(m.ID(), fcnt) == nil {
+		if fcnt < l.top() && !l.covers(fcnt) && as.rescues.about(keyOf(m.ID(), fcnt), m.ID(), fcnt) == nil {
 			as.Schedule.belated.add(as.originOf(m, clean), rescuedAt, 1)
 		}
 		return false
@@ -294,19 +303,3 @@ func (as *Accounts) Describe(t *api.ShardTotals) {
 	t.UncheckedCopies = as.Schedule.belated.total(rescuedAt)
 	t.Rescues, t.RescuesTakenBack, t.Losses, t.LossesTakenBack = as.rescued.counted, as.rescued.back, as.lost.counted, as.lost.back
 }
-
-// StationKey names the account of a reading's first report, for WarmStations.
-func StationKey(first record.Report) uint64 {
-	return keyOfAccount(first.Station(), dayOf(first.UnixMs()))
-}
-
-// Prefetch adds the place that HeardClean reads first.
-func (as *Accounts) Prefetch(p *table.Prefetch, session uint64, fcnt uint32) {
-	word, _ := as.rebuilt.of(session, fcnt)
-	if p.AddWord(word); as.cleanly != nil {
-		p.AddWord(as.cleanly.cell(session))
-	}
-}
-
-// WarmStations brings some accounts into the cache.
-func (as *Accounts) WarmStations(keys []uint64) { as.stations.Warm(keys) }

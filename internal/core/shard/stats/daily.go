@@ -67,6 +67,7 @@ type dailyTotals struct {
 	leastDays int
 	merged    day       // the last day that went into day 0
 	hand      table.Row // where find looks next
+	last      table.Row // that open found
 	days      []day     // those after merged that have an account, in order
 }
 
@@ -88,7 +89,11 @@ func (b *dailyTotals) lookUp(owner uint64, d day) (table.Row, bool) {
 
 // open returns an account that may be changed, until the next call.
 func (b *dailyTotals) open(owner uint64, d day) account {
+	if d > b.merged && int(b.last) < b.Rows() && account(b.At(b.last)).day() == d && account(b.At(b.last)).owner() == owner {
+		return b.Edit(b.last)
+	}
 	if r, ok := b.lookUp(owner, d); ok {
+		b.last = r
 		return b.Edit(r)
 	}
 	if d > b.merged && b.Used() >= dailyRows && len(b.days) > b.leastDays {

@@ -14,7 +14,7 @@ func (as *Accounts) Tables() []*table.Table {
 	return []*table.Table{
 		as.types.Table, as.stations.Table, as.rescues.Table, as.losses.Table, as.unheard.Table,
 		as.Ledgers.Table, as.Schedule.belated.types.Table, as.Schedule.belated.stations.Table,
-		as.Retries.types.Table, as.Retries.stations.Table, as.Retries.watches.rows,
+		as.Retries.types.Table, as.Retries.stations.Table, as.Retries.watches.Table,
 	}
 }
 
@@ -68,7 +68,10 @@ func (as *Accounts) Loaded() {
 	as.Schedule.belated.stations.survey()
 	as.Schedule.Hearings().loaded()
 	as.Retries.loaded()
-	as.rebuilt.fill(&as.rescues)
+	as.losses.reindex()
+	if !as.rescues.reindex() {
+		as.counted = 0
+	}
 }
 
 // Check returns an error unless each table adds up to the totals, and only sessions with an interval have a beat.

@@ -157,7 +157,7 @@ func (as *Accounts) lose(r table.Row, from, to uint32, o origin) {
 	as.Setbacks.Lost(as.lost.counted, m.ID(), from, to)
 	as.lost.counted += uint64(to - from)
 	as.enter(o, lostAt, uint64(to-from))
-	as.losses.push(m.ID(), from, to-1, o)
+	as.losses.add(m.ID(), from, to-1, o)
 }
 
 func (as *Accounts) takeLossBack(m record.Session, fcnt uint32, o origin) {
@@ -165,7 +165,7 @@ func (as *Accounts) takeLossBack(m record.Session, fcnt uint32, o origin) {
 		return
 	}
 	scheduled := o.ownDay
-	if n, own := as.losses.about(m.ID(), fcnt), o; n != nil {
+	if n, own := as.losses.about(keyOf(m.ID(), 0), m.ID(), fcnt), o; n != nil {
 		if o = n.origin(); own.ownDay {
 			o.day = own.day
 		}

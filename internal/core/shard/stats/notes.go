@@ -1,6 +1,7 @@
 package stats
 
 import (
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/internal/core/shard/codec"
@@ -34,6 +35,7 @@ type origin struct {
 	ownDay bool
 }
 
+func (n note) id() uint64    { return le.Uint64(n) }
 func (n note) first() uint32 { return le.Uint32(n[8:]) }
 func (n note) last() uint32  { return le.Uint32(n[12:]) }
 func (n note) origin() origin {
@@ -49,18 +51,17 @@ func (n note) setRescue(session table.Row, airtime uint64, clock time.Duration) 
 	le.PutUint32(n[40:], uint32(session))
 }
 
-// notes is a ring: each new note takes the row of the oldest.
-type notes struct {
-	*table.Table
-	added uint64
-}
+// notes is a ring of the latest mostNotes.
+type notes struct{ ring }
 
-func newNotes() notes { return notes{Table: table.New(noteBytes, table.First8Bytes)} }
+// A rescue is found by its reading, and a loss by its session, since it may have many counters.
+func keyOfReading(row []byte) ringKey { return keyOf(note(row).id(), note(row).first()) }
+func keyOfSession(row []byte) ringKey { return keyOf(note(row).id(), 0) }
 
-func rowOfNote(number uint64) table.Row { return table.Row(number % mostNotes) }
+func newNotes(keyOf func([]byte) ringKey) notes { return notes{newRing(noteBytes, mostNotes, keyOf)} }
 
-// push adds a note, and returns it for editing.
-func (ns *notes) push(session uint64, first, last uint32, o origin) note {
+// add adds a note, and returns it for editing.
+func (ns *notes) add(session uint64, first, last uint32, o origin) note {
 	var fresh [noteBytes]byte
 	le.PutUint64(fresh[:], session)
 	le.PutUint32(fresh[8:], first)
@@ -69,19 +70,15 @@ func (ns *notes) push(session uint64, first, last uint32, o origin) note {
 	le.PutUint16(fresh[24:], o.deviceType)
 	le.PutUint16(fresh[26:], uint16(o.day))
 	fresh[noteStateAt] = noteNew
-	if ns.added >= mostNotes {
-		ns.Remove(rowOfNote(ns.added))
-	}
-	ns.added++
-	return ns.Edit(ns.Add(fresh[:]))
+	return ns.push(fresh[:])
 }
 
-// about returns the note that has a session's counter, for editing, or nil.
-func (ns *notes) about(session uint64, fcnt uint32) note {
+// about returns the note under a key that has a session's counter, for editing, or nil.
+func (ns *notes) about(key ringKey, session uint64, fcnt uint32) note {
 	found := table.Row(mostNotes)
-	for r := range ns.Find(session) {
-		if n := note(ns.At(r)); n.first() <= fcnt && fcnt <= n.last() {
-			found = min(found, r) // the same on every replica
+	for r := range ns.candidates(key) {
+		if n := note(ns.At(r)); n.id() == session && n.first() <= fcnt && fcnt <= n.last() {
+			found = min(found, r) // as release 0.7 chooses
 		}
 	}
 	if found == mostNotes {
@@ -90,29 +87,15 @@ func (ns *notes) about(session uint64, fcnt uint32) note {
 	return ns.Edit(found)
 }
 
-// hints has three bits of one word set for each note's first counter, which spares nearly all clean copies a look-up.
-type hints [16 * mostNotes / 64]uint64
-
-func (h *hints) of(session uint64, fcnt uint32) (word *uint64, bits uint64) {
-	hash := codec.Mix(session + uint64(fcnt))
-	return &h[hash>>32%uint64(len(h))], 1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64)
-}
-
-func (h *hints) add(session uint64, fcnt uint32) {
-	word, bits := h.of(session, fcnt)
-	*word |= bits
-}
-
-func (h *hints) mayHave(session uint64, fcnt uint32) bool {
-	word, bits := h.of(session, fcnt)
-	return *word&bits == bits
-}
-
-func (h *hints) fill(ns *notes) {
-	clear(h[:])
-	for r := range table.Row(ns.Rows()) {
-		h.add(table.First8Bytes(ns.At(r)), note(ns.At(r)).first())
+// of returns the rows of a session's losses, in order.
+func (ns *notes) of(session uint64) (rows []table.Row) {
+	for r := range ns.candidates(keyOf(session, 0)) {
+		if note(ns.At(r)).id() == session {
+			rows = append(rows, r)
+		}
 	}
+	slices.Sort(rows)
+	return rows
 }
 
 // cleanDeliveries has some of the sessions whose newest reading was clean, with its counter, and that have had no rescue since. A further
@@ -136,6 +119,12 @@ func (c *cleanDeliveries) add(session uint64, fcnt uint32) {
 func (c cleanDeliveries) forget(session uint64) {
 	if c != nil {
 		*c.cell(session) = 0
+	}
+}
+
+func (c cleanDeliveries) prefetch(p *table.Prefetch, session uint64) {
+	if c != nil {
+		table.AddValue(p, c.cell(session))
 	}
 }
 

@@ -92,11 +92,16 @@ func (o *Overview) noteDay(r table.Row, was, is uint16) {
 // Settle must follow each batch of operations, while their sessions are in the cache.
 func (o *Overview) Settle() {
 	for _, r := range o.worsened {
-		if p := &o.pages[r/pageSessions]; p.knowsWorst {
-			p.raise(o.serviceAt(r))
-		}
+		o.raise(r)
 	}
 	o.worsened = o.worsened[:0]
+}
+
+// raise is for a session whose trouble may have grown, and is now as it will stay.
+func (o *Overview) raise(r table.Row) {
+	if page := int(r / pageSessions); page < len(o.pages) && o.pages[page].knowsWorst {
+		o.pages[page].raise(o.serviceAt(r))
+	}
 }
 
 func (p *pageSummary) raise(to service) {

@@ -7,7 +7,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/record"
-	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
 const (
@@ -50,13 +49,13 @@ func (w watch) airtime() uint64      { return uint64(le.Uint32(w[56:])) }
 type Retries struct {
 	accounts        *Accounts
 	types, stations dailyTotals
-	watches         watches
+	watches         ring
 	settled         uint64 // no watch before this number has maySave
 }
 
 func newRetries(as *Accounts) Retries {
 	own := newBelated()
-	return Retries{accounts: as, types: own.types, stations: own.stations, watches: watches{rows: table.New(watchBytes, nil)}}
+	return Retries{accounts: as, types: own.types, stations: own.stations, watches: newRing(watchBytes, mostWatched, keyOfReading)}
 }
 
 func (rs *Retries) open(o origin) [2]account {
@@ -88,12 +87,19 @@ func (rs *Retries) Watch(m record.Session, fcnt uint32, first record.Report, air
 	rs.Settle(clock)
 }
 
-// Warm brings into the cache what Watch and Heard will need for some readings.
-func (rs *Retries) Warm(p *table.Prefetch, keys []WatchKey) { rs.watches.warm(p, keys) }
+// watchOf returns a reading's for editing, or nil.
+func (rs *Retries) watchOf(session uint64, fcnt uint32) watch {
+	for r := range rs.watches.candidates(keyOf(session, fcnt)) {
+		if w := watch(rs.watches.At(r)); w.session() == session && w.fcnt() == fcnt {
+			return rs.watches.Edit(r)
+		}
+	}
+	return nil
+}
 
 // Heard is for a further copy of a reading that has been delivered.
 func (rs *Retries) Heard(session uint64, fcnt uint32, r record.Report, clean bool) {
-	w := rs.watches.of(session, fcnt)
+	w := rs.watchOf(session, fcnt)
 	if w == nil {
 		return
 	}
@@ -137,14 +143,14 @@ func (rs *Retries) Settle(clock time.Duration) {
 }
 
 // unsettled returns the oldest such watch, of which there must be one.
-func (rs *Retries) unsettled() watch { return rs.watches.rows.At(rowOfWatch(rs.settled)) }
+func (rs *Retries) unsettled() watch { return rs.watches.At(rs.watches.rowOf(rs.settled)) }
 
 // countSaving counts that watch's, if it has one.
 func (rs *Retries) countSaving() {
 	if rs.unsettled()[savingAt] != maySave {
 		return
 	}
-	w := watch(rs.watches.rows.Edit(rowOfWatch(rs.settled)))
+	w := watch(rs.watches.Edit(rs.watches.rowOf(rs.settled)))
 	w[savingAt] = hasSaved
 	for _, a := range rs.open(w.origin()) {
 		a.add(retriesSavedAt, 1)

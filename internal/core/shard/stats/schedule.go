@@ -373,10 +373,3 @@ func (s *Schedule) StopExpecting(r table.Row, nowMs int64) {
 	}
 	clear(s.edit(r))
 }
-
-// PrefetchBeat adds a session's beat.
-func (s *Schedule) PrefetchBeat(p *table.Prefetch, r table.Row) {
-	if int(r) < s.beats.Rows() {
-		p.AddRow(s.beats, r)
-	}
-}

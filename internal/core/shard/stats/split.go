@@ -37,8 +37,7 @@ func (as *Accounts) Split(sessions table.Division, present func(table.Row) table
 	table.SplitMap(as.Bequests.outdated, sessions, lower.Bequests.outdated, upper.Bequests.outdated)
 	parent{as}.splitOlderRescues(halves)
 	for _, ns := range []*notes{&as.rescues, &as.losses, &as.unheard} {
-		ns.Truncate(0)
-		ns.added = 0
+		ns.clear()
 	}
 	as.counted = 0
 	as.Retries.seal()
@@ -59,7 +58,7 @@ func (b *dailyTotals) copyEmpty(of *dailyTotals) {
 func (ns *notes) copyAll(of *notes) {
 	ns.added = of.added
 	for r := range table.Row(of.Rows()) {
-		ns.Add(of.At(r))
+		copy(ns.Edit(ns.Grow()), of.At(r))
 	}
 }
 
@@ -187,23 +186,17 @@ func (as parent) splitOlderRescues(halves [2]*Accounts) {
 // splitLosses gives a child all the losses that its sessions may take back, from the accounts that notes name if there are any, and half of the rest.
 func (as parent) splitLosses(sessions table.Division, halves [2]*Accounts) {
 	left := as.lost.counted - as.lost.back
-	var noted hints // which spares most sessions a look-up
-	for r := range table.Row(as.losses.Rows()) {
-		noted.add(table.First8Bytes(as.losses.At(r)), 0)
-	}
 	var unnoted claims
 	for r, side := range sessions.All() {
 		if left == 0 {
 			break
 		}
 		m, open := record.Session(as.sessions.Rows.At(r)), as.openLosses(r)
-		if noted.mayHave(m.ID(), 0) {
-			for _, at := range slices.Sorted(as.losses.Find(m.ID())) {
-				n := note(as.losses.At(at))
-				lost := min(as.stillLost(r, n), left, open)
-				as.giveNear(n.origin(), lostAt, lost, halves[side])
-				halves[side].lost.counted, left, open = halves[side].lost.counted+lost, left-lost, open-lost
-			}
+		for _, at := range as.losses.of(m.ID()) {
+			n := note(as.losses.At(at))
+			lost := min(as.stillLost(r, n), left, open)
+			as.giveNear(n.origin(), lostAt, lost, halves[side])
+			halves[side].lost.counted, left, open = halves[side].lost.counted+lost, left-lost, open-lost
 		}
 		unnoted.of(m)[side] += open
 	}

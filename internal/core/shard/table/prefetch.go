@@ -1,6 +1,9 @@
 package table
 
-import "unsafe"
+import (
+	"slices"
+	"unsafe"
+)
 
 // Most of a shard's time would go in waiting for memory: a session's row, a
 // recent frame and a held copy each lie at random in megabytes. So before a run
@@ -12,22 +15,23 @@ const WarmBatch = 64
 
 const lineBytes = 64
 
-// places gathers what is to be read. With nothing else between the reads, far more of them overlap.
-type places[T byte | uint64] struct {
-	at    [2 * WarmBatch]*T
+// Prefetch gathers places, and brings them into the cache together. With nothing else between the reads, far more of them overlap.
+type Prefetch struct {
 	count uint
-	sum   T // keeps the compiler from dropping the reads
+	sum   byte // keeps the compiler from dropping the reads
+	at    [3 * WarmBatch]*byte
 }
 
-func (p *places[T]) add(place *T) {
+func (p *Prefetch) add(place *byte) {
 	if p.count >= uint(len(p.at)) {
-		p.read()
+		p.Read()
 	}
 	p.at[p.count] = place
 	p.count++
 }
 
-func (p *places[T]) read() {
+// Read reads all that has been added.
+func (p *Prefetch) Read() {
 	sum := p.sum
 	for _, place := range p.at[:p.count] {
 		sum += *place
@@ -35,22 +39,17 @@ func (p *places[T]) read() {
 	p.count, p.sum = 0, sum
 }
 
-// Prefetch gathers places, and brings them into the cache together.
-type Prefetch struct {
-	bytes places[byte]
-	words places[uint64]
-}
-
 // AddBytes adds each cache line that some bytes lie in.
 func (p *Prefetch) AddBytes(data []byte) {
-	for at := 0; at < len(data)-1; at += lineBytes {
-		p.bytes.add(&data[at])
+	for at := 0; at < len(data); at += lineBytes - int(uintptr(unsafe.Pointer(&data[at]))%lineBytes) {
+		p.add(&data[at])
 	}
-	p.bytes.add(&data[len(data)-1])
 }
 
-// AddWord adds a word.
-func (p *Prefetch) AddWord(word *uint64) { p.words.add(word) }
+// AddValue adds those of a variable.
+func AddValue[T any](p *Prefetch, v *T) {
+	p.AddBytes(unsafe.Slice((*byte)(unsafe.Pointer(v)), unsafe.Sizeof(*v)))
+}
 
 // AddRow adds a row, if there is one.
 func (p *Prefetch) AddRow(t *Table, r Row) {
@@ -59,52 +58,53 @@ func (p *Prefetch) AddRow(t *Table, r Row) {
 	}
 }
 
-// Sweep reads all of an array. For a small one that is quicker than a few dozen misses, one after another.
-func Sweep[T byte | uint64](p *Prefetch, array []T) {
-	var sum T
-	for at := 0; at < len(array); at += lineBytes / int(unsafe.Sizeof(sum)) {
-		sum += array[at]
+// AddKey adds the cell of a table's index at which the search for a key begins.
+func (p *Prefetch) AddKey(t *Table, key uint64) {
+	if t.rows > 0 {
+		cell, _ := t.probe(key)
+		p.add((*byte)(unsafe.Pointer(&t.index[cell])))
 	}
-	p.bytes.sum += byte(sum)
 }
 
-// Read reads all that has been added.
-func (p *Prefetch) Read() {
-	p.bytes.read()
-	p.words.read()
+// AddRowsOf adds the start of the rows that may have a key, once its cell has been read.
+func (p *Prefetch) AddRowsOf(t *Table, key uint64) {
+	if t.rows == 0 {
+		return
+	}
+	cell, tag := t.probe(key)
+	for _, entry := range t.index[cell:] {
+		if entry == 0 {
+			return
+		}
+		if entry&^t.rowMask == tag {
+			p.add(&lying(t, Row(entry&t.rowMask-1))[0])
+		}
+	}
+}
+
+// Sweep reads all of an array. For a small one that is quicker than a few dozen misses, one after another.
+func Sweep(p *Prefetch, array []byte) {
+	var sum byte
+	for at := 0; at < len(array); at += lineBytes {
+		sum += array[at]
+	}
+	p.sum += sum
 }
 
 // Warm reads the index's cells for each key, and then the start of the rows that they name.
 func (t *Table) Warm(keys []uint64) {
-	if t.rows == 0 {
-		return
+	var ahead Prefetch
+	for some := range slices.Chunk(keys, len(ahead.at)) {
+		for _, key := range some {
+			ahead.AddKey(t, key)
+		}
+		ahead.Read()
+		for _, key := range some {
+			ahead.AddRowsOf(t, key)
+		}
+		ahead.Read()
 	}
-	var rows places[byte]
-	var cells, tags [2 * WarmBatch]uint32
-	for len(keys) > 0 {
-		some := keys[:min(len(keys), len(cells))]
-		keys = keys[len(some):]
-		for i, key := range some {
-			cell, tag := t.probe(key)
-			cells[i], tags[i] = uint32(cell), tag
-		}
-		index, mask, sum := t.index, t.rowMask, uint32(0)
-		for _, cell := range cells[:len(some)] {
-			sum += index[cell]
-		}
-		for i, first := range cells[:len(some)] {
-			for _, entry := range index[first:] {
-				if entry == 0 {
-					break
-				}
-				if entry&^mask == tags[i] {
-					rows.add(&lying(t, Row(entry&mask-1))[0])
-				}
-			}
-		}
-		rows.read()
-		t.warmed += sum + uint32(rows.sum)
-	}
+	t.warmed += uint32(ahead.sum)
 }
 
 // WarmAhead is for a loop that looks items up in a table, and has come to the i-th.

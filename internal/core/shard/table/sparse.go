@@ -57,11 +57,19 @@ func (s Sparse) Move(from, to Row) {
 	s.Free(from)
 }
 
-// Prefetch adds a row's slot.
+// PrefetchPage adds what says where a row lies.
+func (s Sparse) PrefetchPage(p *Prefetch, r Row) { AddValue(p, s.short.pageOf(r)) }
+
+// Prefetch adds what an edit of the row will visit, once its page has been read.
 func (s Sparse) Prefetch(p *Prefetch, r Row) {
-	if page := s.short.pageOf(r); len(page.slots) > 0 {
-		p.AddBytes(page.slot(byte(r)))
+	page := s.short.pageOf(r)
+	p.AddBytes(page.slot(byte(r)))
+	before, spilled := page.rank(byte(r))
+	spill := page.spill[before*s.width:]
+	if spilled {
+		spill = spill[:s.width]
 	}
+	p.AddBytes(spill[:min(len(spill), 4*lineBytes)]) // which the row would push up
 }
 
 // Bytes returns the memory that the table takes.
@@ -114,14 +122,18 @@ func (p *shortPage) put(i byte, row, short []byte) {
 	switch {
 	case fits:
 		if copy(slot, short); spilled {
-			p.spill = slices.Concat(p.spill[:at], p.spill[at+len(row):])
+			p.spill = slices.Delete(p.spill, at, at+len(row))
 		}
 		p.spilled[i/64] &^= 1 << (i % 64)
 	case spilled:
 		copy(p.spill[at:], row)
 	default:
-		const spillWear = shortPageRows / 16
-		p.spill, p.wear = slices.Concat(p.spill[:at], row, p.spill[at:]), p.wear+spillWear // which leaves no room unused
+		// A page is looked at again by the time that wider slots would take less room than its new spills.
+		p.wear += int32(len(row) / (len(short) - len(slot)))
+		if len(p.spill)+len(row) > cap(p.spill) {
+			p.spill = append(make([]byte, 0, len(p.spill)*3/2+4*len(row)), p.spill...)
+		}
+		p.spill = slices.Insert(p.spill, at, row...)
 		p.spilled[i/64] |= 1 << (i % 64)
 	}
 }
@@ -238,7 +250,7 @@ func (s *shortRows) resize(p *shortPage) {
 	if _, room := s.forms.bestSlots(len(s.opened)); room < (len(p.slots)+len(p.spill))*15/16 {
 		*p = s.newPage()
 	}
-	p.wear = 0
+	p.rest()
 }
 
 // shortForms are those of a page's first rows, each after its length.
@@ -280,8 +292,15 @@ func (s *shortRows) newPage() shortPage {
 			p.put(byte(i), s.opened, short)
 		}
 	}
-	p.wear = 0
+	p.rest()
 	return p
+}
+
+// rest follows the choice of a page's slots, and gives back the room that its spill took ahead.
+func (p *shortPage) rest() {
+	if p.wear = 0; cap(p.spill) > len(p.spill)*9/8 {
+		p.spill = append([]byte(nil), p.spill...)
+	}
 }
 
 // pageFiller fills an empty table from short forms, which is far quicker than editing each row.
