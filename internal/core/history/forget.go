@@ -26,5 +26,6 @@ func (l *learner) forget(meters map[uint32]bool) bool {
 		}
 		return meters[s.meter]
 	})
+	l.erased = l.erased || len(r.samples) < before
 	return len(r.samples) < before
 }

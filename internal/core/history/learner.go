@@ -19,11 +19,13 @@ type learner struct {
 
 	mu        sync.Mutex
 	reservoir reservoir
+	erased    bool // some of its samples, since the last fit
 
 	// These are Fit's.
 	recent       float64 // readings offered, fading over turnoverFits
 	idle         int     // calls since one was
 	rows, meters int     // in the last fit
+	reviews      reviews
 }
 
 const (
@@ -87,7 +89,7 @@ func (l *learner) offer(meter uint64, t Trace, fcnt uint32, reading []byte, over
 	if draw >= rarity {
 		return
 	}
-	s := sample{meter: uint32(mix(meter)), gap: uint16(t.Gap(fcnt)), overtaken: overtaken, data: slices.Concat(t, reading)}
+	s := sample{meter: uint32(mix(meter)), gap: uint16(t.Gap(fcnt)), overtaken: overtaken, fresh: true, data: slices.Concat(t, reading)}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.reservoir.add(s)
@@ -139,11 +141,24 @@ func (l *learner) samples() []sample {
 	return slices.Clone(l.reservoir.samples)
 }
 
+// review returns the rows that have come since the last fit or review, if they are enough to judge by. Otherwise the next one cannot let it rest.
+func (l *learner) review(n int) []row {
+	l.mu.Lock()
+	fresh, erased := l.reservoir.takeFresh(mostReviewed), l.erased
+	l.erased = false
+	l.mu.Unlock()
+	if len(fresh) < leastReviewed || erased {
+		l.reviews.known = nil
+		return nil
+	}
+	return rowsOf(fresh, n)
+}
+
 // fit fits the sample, which is of n-byte readings.
 func (l *learner) fit(n int, fitRows func([]row) *family) *family {
 	l.mu.Lock()
 	samples := slices.Clone(l.reservoir.samples)
-	l.reservoir.fresh, l.meters = 0, len(l.reservoir.held)
+	l.meters = len(l.reservoir.held)
 	l.mu.Unlock()
 	if len(samples) == 0 { // its meters have been erased, perhaps since it was found due
 		l.rows = 0

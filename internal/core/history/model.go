@@ -101,9 +101,13 @@ func (m *Model) Predict(p *Prediction, t Trace, fcnt uint32) {
 	var space viewSpace
 	v := unpack(t, space[:])
 	v.ask(t.Gap(fcnt), m.period)
+	m.predict(p, &v)
+}
+
+func (m *Model) predict(p *Prediction, v *view) {
 	p.Bytes = slices.Grow(p.Bytes[:0], v.n)[:v.n]
 	for i, tree := range m.trees {
-		p.Bytes[i] = tree.find(&v).predict(&v)
+		p.Bytes[i] = tree.find(v).predict(v)
 	}
 }
 

@@ -138,7 +138,7 @@ func (ms *Models) familyOf(kind Kind) *family {
 	return nil
 }
 
-// Fit refits the kinds whose samples have changed enough, which takes up to a few
+// Fit refits the kinds whose samples have changed enough and may teach something, which takes up to a few
 // tenths of a second each. Call it about once a second, away from anything urgent:
 // it is also the models' clock. It reports whether some meters have fingerprints
 // for the first time, or have leapt, so that the Index should be refilled from the traces.
@@ -173,13 +173,13 @@ func (ms *Models) Fit() (refill bool) {
 	slices.SortStableFunc(due, func(a, b work) int { return cmp.Or(cmp.Compare(b.staleness, a.staleness), a.kind.compare(b.kind)) })
 	ms.credit = min(ms.credit+rowsPerFit, layoutSamples)
 	for _, w := range due {
-		if !w.growing {
-			if ms.credit <= 0 {
-				continue
-			}
-			ms.credit -= w.cost
+		if !w.growing && ms.credit <= 0 {
+			continue
 		}
-		refill = ms.refit(w.kind, learners[w.kind], w.distance) || refill
+		work, newMasks := ms.renew(w.kind, learners[w.kind], w.distance, w.growing)
+		if refill = refill || newMasks; !w.growing {
+			ms.credit -= int(work * float64(w.cost))
+		}
 	}
 	return refill
 }
@@ -190,6 +190,25 @@ func (ms *Models) drop(kind Kind) {
 	learners := maps.Clone(*ms.learners.Load())
 	delete(learners, kind)
 	ms.learners.Store(&learners)
+}
+
+// renew refits a kind that is due, unless a review shows that it has nothing to learn. It returns its work, in fits.
+func (ms *Models) renew(kind Kind, near *learner, r distance, growing bool) (work float64, refill bool) {
+	l := near.byDistance()[r]
+	fresh := l.review(kind.Len)
+	if fresh == nil || r != nearAhead {
+		return 1, ms.refit(kind, near, r)
+	}
+	before := l.family.Load().showingOn(fresh)
+	if !growing {
+		var rests bool
+		if rests, work = l.reviews.mayRest(before, fresh); rests {
+			return work, false
+		}
+	}
+	refill = ms.refit(kind, near, r)
+	l.reviews.fitted(before, l.family.Load().showingOn(fresh), growing)
+	return work + 1, refill
 }
 
 // refit reports whether one of the kind's layouts has only masks that are new to the kind.

@@ -6,11 +6,12 @@ import (
 	"slices"
 )
 
-// A sample is one delivered reading and the trace before it. It is immutable.
+// A sample is one delivered reading and the trace before it. Its data never changes.
 type sample struct {
 	meter     uint32 // a hash
 	gap       uint16 // the low bits of Trace.Gap
 	overtaken bool   // which is not saved
+	fresh     bool   // since the last fit or review; nor is this
 	data      []byte // the trace, then the reading
 }
 
@@ -20,7 +21,7 @@ type sample struct {
 type reservoir struct {
 	samples  []sample
 	held     map[uint32]int // by meter
-	fresh    int            // samples taken since the last fit
+	fresh    int            // samples taken since the last fit or review
 	taken    int64          // and ever
 	capacity int
 	random   *rand.Rand
@@ -52,6 +53,18 @@ func (r *reservoir) add(s sample) {
 	r.held[s.meter]++
 	r.fresh++
 	r.taken++
+}
+
+// takeFresh returns up to so many of the fresh samples, after which none is.
+func (r *reservoir) takeFresh(most int) (fresh []sample) {
+	for i := range r.samples {
+		if r.samples[i].fresh {
+			fresh, r.samples[i].fresh = append(fresh, r.samples[i]), false
+		}
+	}
+	r.fresh = 0
+	shuffle(rand.New(rand.NewPCG(3, 3)), fresh)
+	return fresh[:min(len(fresh), most)]
 }
 
 // victim picks the slot for a new sample. The tiers' slots alternate.

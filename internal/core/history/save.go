@@ -83,7 +83,7 @@ func parseKinds(data []byte) (map[Kind][]sample, error) {
 		kind.Type, data = string(data[:name]), data[name:]
 		var samples []sample
 		for s := range slices.Chunk(data[:count*size], size) {
-			samples = append(samples, sample{binary.LittleEndian.Uint32(s), binary.LittleEndian.Uint16(s[4:]), false, slices.Clone(s[sampleHeader:])})
+			samples = append(samples, sample{meter: binary.LittleEndian.Uint32(s), gap: binary.LittleEndian.Uint16(s[4:]), data: slices.Clone(s[sampleHeader:])})
 		}
 		saved[kind], data = samples, data[count*size:]
 	}
