@@ -101,6 +101,21 @@ func (t Trace) Push(fcnt uint32, reading []byte) bool {
 	return true
 }
 
+// Age sets the bits that a few more readings would, if they changed as the last one did. The trace is then only fit to be measured.
+// It reports false, and does nothing, before the second reading.
+func (t Trace) Age() bool {
+	if !t.Sound() || !t.Settled() {
+		return false
+	}
+	_, changed, earlier, _ := t.parts()
+	for k := range earlier {
+		earlier[k] |= changed[k]
+	}
+	t[pushesAt] ^= 7
+	t.Renumber(uint32(binary.LittleEndian.Uint16(t)) + 4)
+	return true
+}
+
 // differing returns a bit for each of the first 8 bytes in which a and b differ.
 func differing(a, b []byte) (set byte) {
 	if len(a) < 8 {

@@ -37,8 +37,12 @@ const byRowTraceAt, keyedTraceAt = 1, 4
 
 func (ts *Traces) addTable(readingLen byte) {
 	t := table.NewPacked(keyedTraceAt+history.TraceSize(int(readingLen)), table.First4Bytes)
+	t.Foresee(func(row []byte) bool { return history.Trace(row[keyedTraceAt:]).Age() })
 	if len(ts.tables) == 0 {
 		t = table.NewPacked(byRowTraceAt+history.TraceSize(int(readingLen)), nil)
+		t.Foresee(func(row []byte) bool {
+			return history.Trace(row[byRowTraceAt:][:history.TraceSize(int(min(row[0], readingLen)))]).Age()
+		})
 	}
 	ts.lengths, ts.tables = append(ts.lengths, readingLen), append(ts.tables, t)
 }

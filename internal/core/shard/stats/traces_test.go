@@ -97,3 +97,24 @@ func TestSettledTracesAreNotCountedAsWhole(t *testing.T) {
 		t.Errorf("rows of %d bytes in all grew through %d, where %d were reckoned with", whole, had, reckoned)
 	}
 }
+
+// A young fleet's third readings used to spill, and had every chunk packed again, in the middle of its first storm.
+func TestATracesSlotHasRoomForItsNextReadings(t *testing.T) {
+	const sessions = 1 << 15
+	var ts Traces
+	ts.MakeRoom(sessions-1, 40)
+	rows, random, reading := ts.tables[0], rand.NewChaCha8([32]byte{}), make([]byte, 40)
+	var had []int
+	for fcnt := range uint32(6) {
+		for session := range table.Row(sessions) {
+			_, _ = random.Read(reading[:16])
+			if ts.Edit(session, 40, 40).Push(uint32(session)+fcnt, reading); fcnt < 2 && session%1024 == 0 {
+				rows.ShrinkToFit()
+			}
+		}
+		had = append(had, rows.Bytes())
+	}
+	if had[1] > sessions*rows.Width()*2/3 || had[5] > had[1]*51/50 {
+		t.Errorf("the rows grew through %d bytes", had)
+	}
+}

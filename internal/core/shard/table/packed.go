@@ -20,6 +20,10 @@ func NewPacked(width int, key func(row []byte) uint64) Packed {
 	return Packed{t}
 }
 
+// Foresee names a function that turns a row into one that it may well become, or reports that it cannot tell.
+// Slots then have room for both, and need not be chosen again when the rows change so.
+func (p Packed) Foresee(age func(row []byte) bool) { p.packed.age = age }
+
 // At returns a row that must not be changed. It is valid until the next call about another row.
 func (p Packed) At(r Row) []byte { return p.packed.at(p.chunks, r) }
 
@@ -172,6 +176,7 @@ type packedRows struct {
 	// opened has the row that was edited last, which its slot has yet to get. last is the one in the view's scratch.
 	open, last Row
 	opened     padded
+	age        func(row []byte) bool // may be nil
 }
 
 func (p *packedRows) at(chunks [][]byte, r Row) []byte {
@@ -244,11 +249,14 @@ func packNext(t *Table, chunks int) bool {
 func packChunk(t *Table, chunk int) {
 	p, first := t.packed, Row(chunk*chunkRows)
 	rows := min(chunkRows, t.rows-int(first))
-	sample := newCensus(t.width)
+	sample, aged := newCensus(t.width), newCensus(t.width)
 	for i := 0; i < rows; i += rows/sampleRows | 1 {
 		p.unpack(p.opened, t.chunks, first+Row(i))
-		sample.add(p.opened)
+		if sample.add(p.opened); p.age != nil && p.age(p.opened[:t.width]) {
+			aged.add(p.opened)
+		}
 	}
+	sample.addAsMany(&aged)
 	var f form
 	size := t.width
 	if s, rowBytes := sample.sieve(t.width); rowBytes < float64(t.width)*7/8 {

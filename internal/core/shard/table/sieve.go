@@ -132,6 +132,16 @@ func (c *census) add(row padded) {
 	}
 }
 
+// addAsMany adds another sample, each row of it so often that it weighs about as much. A few rows say too little for that.
+func (c *census) addAsMany(other *census) {
+	const mostTimes = 16
+	times := min(c.rows/max(other.rows, 1), mostTimes)
+	for bit, ones := range other.ones {
+		c.ones[bit] += times * ones
+	}
+	c.rows, c.empty = c.rows+times*other.rows, c.empty+times*other.empty
+}
+
 // sieve drops a bit if the rows that differ in it take less room whole than that bit would in all. It also
 // returns the room of a row on average, or more, since a row that is odd in two bits counts twice.
 func (c *census) sieve(width int) (s *sieve, rowBytes float64) {
