@@ -1,4 +1,4 @@
-// Command buckets counts the entries that the index of senders ousts, for four ways to choose a bucket. See journal/two-buckets.md.
+// Command buckets counts the entries that the index of senders ousts, for five ways to choose a bucket. See journal/two-buckets.md.
 package main
 
 import (
@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-const meters, slots, metersPerBucket = 72_000, 14, 3.6
+const meters, slots, metersPerBucket = 73_728, 14, 3.6
 
 type table struct {
 	buckets [][]uint64 // the oldest first
@@ -27,6 +27,8 @@ func (t *table) of(e uint64) (first, second *[]uint64) {
 		return &t.buckets[i], &t.buckets[i]
 	case "neighbour":
 		return &t.buckets[i], &t.buckets[i^1]
+	case "page":
+		return &t.buckets[i], &t.buckets[i^max(mix(e)%64, 1)]
 	}
 	return &t.buckets[i], &t.buckets[mix(e)%uint64(len(t.buckets))]
 }
@@ -41,7 +43,7 @@ func (t *table) insert(e uint64) {
 		return
 	}
 	b, other := t.of(e)
-	if len(*other) < len(*b) && (t.way == "emptier" || len(*b) == slots) {
+	if len(*other) < len(*b) && (t.way == "emptier" || t.way == "page" || len(*b) == slots) {
 		b = other
 	}
 	*b = append(slices.Delete(*b, 0, max(0, len(*b)+1-slots)), e)
@@ -102,7 +104,7 @@ func main() {
 		{"steady", meters, 8, 0, true}, {"5% not removed", meters, 12, 0.05, true}, {"30% not removed", meters, 8, 0.3, true},
 	} {
 		fmt.Printf("%-16s", tr.name)
-		for _, way := range []string{"one", "neighbour", "overflow", "emptier"} {
+		for _, way := range []string{"one", "neighbour", "overflow", "emptier", "page"} {
 			fmt.Printf("  %s %.1f%%", way, 100*tr.ousted(&table{make([][]uint64, meters/metersPerBucket), way}))
 		}
 		fmt.Println()

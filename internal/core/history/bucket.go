@@ -13,6 +13,8 @@ import (
 const (
 	bucketWords, bucketEntries = 16, 14
 	addrBits, checkBits        = 32 - frame.PrefixBits, 11
+	// pageBuckets take 4 KiB. A table has a whole number of such pages.
+	pageBuckets = 64
 )
 
 type bucket [bucketWords]uint32
@@ -21,11 +23,10 @@ type buckets []uint32
 
 // of returns the two in which a fingerprint's entries may lie. With only one, a bucket that is full for a moment
 // ousts its oldest entry, which is the next to be needed. One in seven then went: see journal/two-buckets.md.
+// Both are in one page of memory, since a walk of the page tables costs more than the miss itself.
 func (all buckets) of(fingerprint uint64) [2]*bucket {
-	const otherBits = 26 // which are not the check's either
-	count := uint64(len(all) / bucketWords)
-	first, _ := bits.Mul64(fingerprint, count)
-	second, _ := bits.Mul64(fingerprint<<otherBits, count)
+	first, _ := bits.Mul64(fingerprint, uint64(len(all)/bucketWords))
+	second := first ^ max(fingerprint>>checkBits%pageBuckets, 1)
 	return [2]*bucket{(*bucket)(all[first*bucketWords:]), (*bucket)(all[second*bucketWords:])}
 }
 

@@ -55,6 +55,7 @@ func NewIndex() *Index {
 
 func newTable(meters, probes int) *table {
 	count := int(float64(meters) * float64(probes) / leastProbes / metersPerBucket)
+	count += -count & (pageBuckets - 1)
 	t := &table{meters: meters, probes: probes, buckets: hugepage.Make[uint32](count * bucketWords)}
 	t.masks.Store(new([]*maskUse))
 	return t

@@ -27,9 +27,9 @@ func TestUnpredictableReadingsAreSkippedUntilTheyChange(t *testing.T) {
 				traces[s.meter] = make(Trace, TraceSize(len(s.reading)))
 			}
 			trace := traces[s.meter]
-			passed := scribe.passed
+			passed := scribe.meet(s.kind()).passed
 			scribe.Learn(s.kind(), uint64(s.meter), trace, s.fcnt, s.reading, false)
-			share += float64(scribe.passed-passed) / perFit
+			share += float64(scribe.meet(s.kind()).passed-passed) / perFit
 			taking.Learn(s.kind(), uint64(s.meter), trace, s.fcnt, s.reading)
 			trace.Push(s.fcnt, s.reading)
 		}

@@ -18,10 +18,8 @@ type Scribe struct {
 	masks            []*mask // of the insertions
 	readings, wanted int     // and the entries that they have use for
 
-	// These are of the last kind, which the next reading mostly has too.
-	kind    Kind
-	learner *learner
-	passed  uint32 // readings that it has not been offered
+	// kinds are the last few since the flush. A fleet's readings come mixed, and a look in the Models costs a hash.
+	kinds []metKind
 
 	// These are of the meter that is being entered.
 	table    *table
@@ -30,6 +28,12 @@ type Scribe struct {
 	streamed []uint32 // the counter of each of streams
 	streams  [2 * maxProbes][maxLen]byte
 	space    viewSpace
+}
+
+type metKind struct {
+	Kind
+	learner *learner // nil if it has none yet
+	passed  uint32   // readings that it has not been offered
 }
 
 type change struct {
@@ -44,31 +48,42 @@ const mostChanges = 64
 // NewScribe returns one with nothing to flush.
 func NewScribe(models *Models, index *Index) *Scribe { return &Scribe{models: models, index: index} }
 
-// learnerOf returns nil if the kind has none yet.
-func (s *Scribe) learnerOf(kind Kind) *learner {
-	if s.learner == nil || kind != s.kind {
-		s.leaveKind()
-		s.kind, s.learner = kind, s.models.find(kind)
+// meet returns what it knows of a kind, until the next call.
+func (s *Scribe) meet(kind Kind) *metKind {
+	const mostKinds = 8
+	for i := range s.kinds {
+		if k := &s.kinds[i]; k.Port == kind.Port && k.Kind == kind {
+			if k.learner == nil {
+				k.learner = s.models.find(kind)
+			}
+			return k
+		}
 	}
-	return s.learner
+	if len(s.kinds) == mostKinds {
+		s.leaveKinds()
+	}
+	s.kinds = append(s.kinds, metKind{Kind: kind, learner: s.models.find(kind)})
+	return &s.kinds[len(s.kinds)-1]
 }
 
-func (s *Scribe) leaveKind() {
-	if s.passed > 0 {
-		s.learner.offered.Add(s.passed)
+func (s *Scribe) leaveKinds() {
+	for _, k := range s.kinds {
+		if k.passed > 0 {
+			k.learner.offered.Add(k.passed)
+		}
 	}
-	s.learner, s.passed = nil, 0
+	s.kinds = s.kinds[:0]
 }
 
 // Learn is Models.Learn, or for a reading that came after a later one, Models.LearnOvertaken.
 // Nearly all are not sampled, and then it writes to nothing that other cores share.
 func (s *Scribe) Learn(kind Kind, meter uint64, t Trace, fcnt uint32, reading []byte, overtaken bool) {
-	switch l := s.learnerOf(kind); {
+	switch k := s.meet(kind); {
 	case !t.Known():
 	case overtaken:
 		s.models.LearnOvertaken(kind, meter, t, fcnt, reading)
-	case l != nil && t.Gap(fcnt) > 0 && t.Gap(fcnt) < leastLeap && l.passesOver(meter, fcnt, s.passed):
-		s.passed++
+	case k.learner != nil && t.Gap(fcnt) > 0 && t.Gap(fcnt) < leastLeap && k.learner.passesOver(meter, fcnt, k.passed):
+		k.passed++
 	default:
 		s.models.Learn(kind, meter, t, fcnt, reading)
 	}
@@ -79,7 +94,7 @@ func (s *Scribe) Learn(kind Kind, meter uint64, t Trace, fcnt uint32, reading []
 // being refilled, and after, when the meter is gone. Fcnt is the reading's counter,
 // or any other near the traces'. Entering a trace twice does no harm.
 func (s *Scribe) Enter(kind Kind, addr frame.DevAddr, keys *frame.KeyStream, fcnt uint32, before, after Trace) {
-	l := s.learnerOf(kind)
+	l := s.meet(kind).learner
 	if l == nil {
 		return
 	}
@@ -103,7 +118,7 @@ func (s *Scribe) Enter(kind Kind, addr frame.DevAddr, keys *frame.KeyStream, fcn
 	}
 	s.table, s.keys, s.streamed = nil, nil, s.streamed[:0]
 	if len(s.changes) >= mostChanges {
-		s.Flush()
+		s.makeChanges()
 	}
 }
 
@@ -179,7 +194,12 @@ func (s *Scribe) streamFor(fcnt uint32, n int) *[maxLen]byte {
 
 // Flush makes the changes.
 func (s *Scribe) Flush() {
-	if s.leaveKind(); len(s.changes) == 0 && s.readings == 0 {
+	s.leaveKinds()
+	s.makeChanges()
+}
+
+func (s *Scribe) makeChanges() {
+	if len(s.changes) == 0 && s.readings == 0 {
 		return
 	}
 	t := s.index.table.Load()
