@@ -79,9 +79,24 @@ func (v *View) From(number uint64) func(yield func(*Copy) bool) {
 
 // Add holds a copy of a report.
 func (q *Queue) Add(r record.Report, reason api.Reason, clock time.Duration) *Copy {
-	c := &Copy{Number: q.End(), Report: slices.Clone(r), Since: clock, Reason: reason}
+	c := newCopy(r)
+	c.Number, c.Since, c.Reason = q.End(), clock, reason
 	q.copies, q.count = append(q.copies, c), q.count+1
 	return c
+}
+
+// newCopy makes one allocation for a report of the usual size.
+func newCopy(r record.Report) *Copy {
+	const room = 112 // which with a Copy fills one of the allocator's sizes
+	if len(r) > room {
+		return &Copy{Report: slices.Clone(r)}
+	}
+	both := new(struct {
+		Copy
+		room [room]byte
+	})
+	both.Report = slices.Clip(append(both.room[:0], r...))
+	return &both.Copy
 }
 
 // Release ends the wait of a copy.
