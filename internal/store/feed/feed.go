@@ -30,6 +30,8 @@ type Options struct {
 	// Packing, if set, compresses what is written while Packs holds. It is needed to read that back.
 	Packing Packing
 	Packs   func() bool
+	// Unpacked, if set, should be shared by all feeds, whose consumers then unpack less.
+	Unpacked *Unpacked
 	// Hurried, if set, reports whether the node is so short of CPU that packing should wait.
 	Hurried func() bool
 	// Needed, if set, returns the first record that a snapshot must not take away. It is called as one is installed.

@@ -174,6 +174,9 @@ func (d files) sync(blocks uint64) error {
 type window struct {
 	first  uint64
 	blocks []byte
+	// unpacked is set in a consumer's window. While shared, the blocks are from there, and must not be written to.
+	unpacked *Unpacked
+	shared   bool
 }
 
 // block returns nil for one that it lacks.
@@ -193,6 +196,9 @@ func (w *window) endAt(number uint64) {
 
 // reserve empties the window, and returns its memory.
 func (w *window) reserve(size int) []byte {
+	if w.shared {
+		w.blocks, w.shared = nil, false
+	}
 	w.blocks = slices.Grow(w.blocks[:0], size)
 	return w.blocks[:size]
 }
@@ -204,7 +210,7 @@ func (d files) read(number uint64, w *window) error {
 	if !errors.Is(plain, fs.ErrNotExist) && !errors.Is(plain, ErrCorrupt) {
 		return plain
 	}
-	packed := d.unpack(number, w)
+	packed := d.unpackOnce(number, w)
 	if errors.Is(packed, fs.ErrNotExist) || errors.Is(packed, errNoPack) && vfs.Refused(plain) { // the packs need not have it
 		return plain
 	}

@@ -61,7 +61,11 @@ func (n Numbered) InMemory(offset uint64) bool {
 }
 
 // NewReader returns a reader, for one goroutine.
-func (n Numbered) NewReader() NumberedReader { return NumberedReader{n, n.feed.impatientReader()} }
+func (n Numbered) NewReader() NumberedReader {
+	reader := n.feed.impatientReader()
+	reader.unpacked = n.feed.Unpacked
+	return NumberedReader{n, reader}
+}
 
 // NumberedReader is a Reader of a Numbered feed.
 type NumberedReader struct {

@@ -26,6 +26,7 @@ const mostRefused = 8
 type Reader struct {
 	feed     *Feed
 	patience time.Duration // for the disk; 0 has no end
+	unpacked *Unpacked     // for its windows
 	window   *window       // nil while it reads from memory
 	resets   uint64        // the feed's, at the last read
 	next     uint64        // the block after the last one read
@@ -218,7 +219,7 @@ func (r *Reader) block(number uint64) (block, error) {
 
 func (r *Reader) read(number uint64) (block, error) {
 	if r.noteResets(); r.window == nil {
-		r.window = new(window)
+		r.window = &window{unpacked: r.unpacked}
 	}
 	w, files := r.window, r.feed.files
 	if b := w.block(number); b != nil {
