@@ -14,7 +14,7 @@ import (
 // The linter keeps clocks and files out, but has no rule for statements.
 func TestNoGoStatementOrBlockingSelect(t *testing.T) {
 	simulated := []string{
-		"replica", "store/feed", "store/tablefile", "server/node", "server/routing", "server/pulse",
+		"replica", "sparetime", "store/feed", "store/tablefile", "server/node", "server/routing", "server/pulse",
 		"server/mesh", "server/intake", "server/feedserver", "server/historian",
 		"server/layout", "server/peers", "server/searcher", "server/hosted", "server/steering", "server/admin", "server/secondpass",
 	}

@@ -19,6 +19,7 @@ import (
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica/consensus"
 	"fernmoor.example/reweave/internal/replica/wal"
+	"fernmoor.example/reweave/internal/sparetime"
 	"fernmoor.example/reweave/internal/store/seal"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
@@ -43,6 +44,8 @@ type Config struct {
 	DiskBytes int64
 	// Cores is how many groups may replay their logs at once.
 	Cores int
+	// Spare is the node's time for work that can wait. It may be nil.
+	Spare *sparetime.Budget
 	// SideBytes, if set, returns how much state the machines load from side files.
 	// It counts toward the checkpoints' size.
 	SideBytes func() int64

@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/store/seal"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
@@ -18,9 +19,11 @@ const scrubEvery = 5 * time.Second
 func newScrubber(h *Host) func() {
 	turn := 0
 	return func() {
-		if groups := h.inOrder(); len(groups) > 0 && !h.log.Slow() {
+		if groups := h.inOrder(); len(groups) > 0 && !h.log.Slow() && h.cfg.Spare.Has(admit.Scrub) {
+			began := h.cfg.Process.Now()
 			turn++
 			groups[turn%len(groups)].scrub()
+			h.cfg.Spare.Book(admit.Scrub, h.cfg.Process.Now()-began)
 		}
 	}
 }

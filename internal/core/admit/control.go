@@ -38,6 +38,8 @@ type Signals struct {
 	RoundTrip time.Duration
 	// CPUWait is how long the groups' work has lately waited for a core.
 	CPUWait time.Duration
+	// IOWait is how long a report has lately waited for the disk and the links.
+	IOWait time.Duration
 	// SearchWait is how long the next of the cheapest searches has waited.
 	SearchWait time.Duration
 	// Searched is all the time for which a usual worker of the search has ever wanted a core.
@@ -59,6 +61,8 @@ type Decision struct {
 	Load float64
 	// ShortOfCPU is true from Defer on, and before that if the cores are full. Putting off the packing of feeds can then spare reports a queue.
 	ShortOfCPU bool
+	// Crowding is how long live work waits, against what is usual. Over 1, work that can wait gives way.
+	Crowding float64
 	// SpareShare is the part of the cores that work which can wait may have: see Spare.
 	SpareShare float64
 	// CloseLots is how many lots the node would have the cluster close.
@@ -147,6 +151,7 @@ type Controller struct {
 	queue            float64       // the reports in flight of late
 	searchUse        float64       // the share of its time for which a worker has lately wanted a core
 	cores            float64       // that the node has lately used
+	quickIO          time.Duration // the shortest IOWait of late
 	late             time.Duration // how late the last few pulses have been
 	spent            time.Duration // of burstFor
 	pressure         float64
@@ -186,6 +191,7 @@ func (c Controller) Next(s Signals) (Controller, Decision) {
 
 	d := Decision{Level: min(Level(c.pressure), Refuse), Limit: int(min(limit, highestLimit)), BacklogLimit: int(min(usual, highestLimit) / 2)}
 	d.Allowed, d.ShortOfCPU, d.Load = allowed, d.Level >= Defer || c.full, c.load(s, queued)
+	d.Crowding = c.crowding(s, elapsed, d.Level)
 	// While all shards are late, the limit and the lots must refuse first, since a credit would part a transmission's copies.
 	d.Granted = time.Duration(headroom * float64(allowed))
 	if refusing {
@@ -226,6 +232,19 @@ func (c *Controller) pressureOfSearch(s Signals) float64 {
 		pressure = max(pressure, float64(Batch)+0.9)
 	}
 	return min(pressure, mostPressureOfSearch)
+}
+
+// crowding is the largest of live work's waits, each against its usual. A disk or a link may be slow by nature, so
+// only what exceeds their best of the last ioLasts or so counts. A queue of reports shows a shortage of any kind.
+func (c *Controller) crowding(s Signals, elapsed time.Duration, level Level) float64 {
+	const ioLasts = 20 * time.Second
+	c.quickIO = min(s.IOWait, c.quickIO+time.Duration(float64(s.IOWait-c.quickIO)*elapsed.Seconds()/ioLasts.Seconds()))
+	ofIO := (s.IOWait - c.quickIO).Seconds() / (2*usualWait + c.quickIO).Seconds()
+	crowding := max(s.CPUWait.Seconds()/usualWait.Seconds(), s.SearchWait.Seconds()/searchStep.Seconds(), ofIO)
+	if level >= Defer {
+		return max(crowding, c.pressure)
+	}
+	return crowding
 }
 
 // load is the largest of a node's measures, each against what backlog may bring it to. Those bounds lie just

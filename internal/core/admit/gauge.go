@@ -19,7 +19,7 @@ func (g *Gauge) Update(s Signals) {
 	var d Decision
 	s.Refused, s.Heard = g.refused.Swap(false), g.heard.Load()
 	g.controller, d = g.controller.Next(s)
-	d.SpareShare = g.Spare.update(s.Now, max(s.CPUWait, s.SearchWait*usualWait/searchStep), s.Cores)
+	d.SpareShare = g.Spare.update(s.Now, d.Crowding > 1, s.Cores)
 	g.decision.Store(&d)
 	g.load.Store(int64(s.InFlight))
 }

@@ -39,9 +39,9 @@ func (w Work) String() string {
 var weights = [Works]float64{Rebuild: 16, Index: 8, Packing: 4, Reader: 4, SecondPass: 2, Backup: 2, Fit: 1, Scrub: 1}
 
 // The budget follows how long live work waits. The cores' use is no guide, since a node at half of its capacity uses most of them.
-// It halves in each spareHalves while that wait is over usualWait, from what was really used, and otherwise grows by all the cores in spareReturns.
+// It halves in each spareHalves while that wait is longer than usual, from what was really used, and otherwise grows by all the cores in spareReturns.
 const (
-	// usualWait leaves the node far from the wait at which it would give up its stations and leaders.
+	// usualWait, which is for a core, leaves the node far from the wait at which it would give up its stations and leaders.
 	usualWait                 = timing.Late / 4
 	spareHalves, spareReturns = 200 * time.Millisecond, 4 * time.Second
 	// Nothing starves, since it always has leastSpare of the cores. Work is timed by the clock, with its
@@ -117,8 +117,8 @@ func (s *Spare) earn(now time.Duration) {
 	}
 }
 
-// update takes the longest wait of live work, and returns the share of the cores that is granted from now on.
-func (s *Spare) update(now, wait time.Duration, cores int) float64 {
+// update takes whether live work waits longer than usual, and returns the share of the cores that is granted from now on.
+func (s *Spare) update(now time.Duration, crowded bool, cores int) float64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.earn(now)
@@ -128,7 +128,7 @@ func (s *Spare) update(now, wait time.Duration, cores int) float64 {
 	}
 	step := elapsed.Seconds() / spareHalves.Seconds()
 	s.used += (s.spentSinceUpdate.Seconds()/elapsed.Seconds()/float64(max(cores, 1)) - s.used) * step
-	if wait > usualWait {
+	if crowded {
 		share = max(min(share, s.used)*(1-step/2), leastSpare)
 	} else {
 		share = min(share+elapsed.Seconds()/spareReturns.Seconds(), mostSpare)

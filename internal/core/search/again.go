@@ -2,6 +2,7 @@ package search
 
 import (
 	"slices"
+	"time"
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/repair"
@@ -21,6 +22,9 @@ func (p *Pool) drop(copies ...*Copy) {
 
 // DroppedAgain counts those that were of a second pass, which must repeat them.
 func (p *Pool) DroppedAgain() uint64 { return p.droppedAgain.Load() }
+
+// SearchedAgain returns all the time that the searches of second passes have taken.
+func (p *Pool) SearchedAgain() time.Duration { return time.Duration(p.searchedAgain.Load()) }
 
 // renews reports whether a copy is news although the pool still has one with the same bytes, which was searched
 // before its keys came. It is not if it would take the place of one that knows the meters at its address, and does not itself.

@@ -122,15 +122,16 @@ type Pool struct {
 	prior     atomic.Pointer[repair.DamagePrior]
 	lore      atomic.Pointer[trellis.Lore]
 	// copies is how many there are, arrivals included, and each the most bytes that one takes.
-	copies, each atomic.Int64
-	fixedBytes   int
-	wait         atomic.Int64 // a time.Duration
-	searching    atomic.Bool
-	droppedAgain atomic.Uint64
-	earshot      earshot.Map
-	unusual      unusualTables
-	prices       prices
-	lobby        lobby
+	copies, each  atomic.Int64
+	fixedBytes    int
+	wait          atomic.Int64 // a time.Duration
+	searching     atomic.Bool
+	droppedAgain  atomic.Uint64
+	searchedAgain atomic.Int64
+	earshot       earshot.Map
+	unusual       unusualTables
+	prices        prices
+	lobby         lobby
 
 	// Shards hand over copies and findings under a lock of their own, so that
 	// they never wait for grouping.

@@ -99,7 +99,9 @@ func (w *Worker) searchNext() bool {
 		}
 	}
 	took := w.now() - began
-	w.searched += min(took, longestSearch)
+	if w.searched += min(took, longestSearch); w.copy.again() {
+		w.searchedAgain.Add(int64(min(took, 4*longestSearch))) // they are the longest
+	}
 	if !w.skipped || w.first() { // which has looked for the sender
 		w.cfg.Searched(w.name(), took)
 	}

@@ -5,7 +5,6 @@
 package unexplained
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 	"sync"
@@ -18,7 +17,7 @@ import (
 )
 
 // Scan visits the verdicts from one position up to another, in order. With keys, it may leave
-// out those that have none of them. It reports whether it could read all the others.
+// out those that have none of them. It reports whether it could read all the others, and fails if it is stopped.
 type Scan func(from, to uint64, keys []uint64, visit func(position uint64, verdict []byte)) (whole bool, err error)
 
 // Finder answers the queries of one replica. It is safe for concurrent use.
@@ -26,21 +25,22 @@ type Scan func(from, to uint64, keys []uint64, visit func(position uint64, verdi
 // A feed is in order of arrival, so a backlog may lie anywhere after the time at which it was heard. A Finder
 // therefore remembers those times for each chunk that it has read, and a later query reads only the chunks that it needs.
 type Finder struct {
-	format *frame.Format
-	chunk  uint64 // verdicts
+	format   *frame.Format
+	chunk    uint64 // verdicts
+	extracts *Extracts
 
 	mu    sync.Mutex
 	heard map[uint64]times // of the unexplained reports, by chunk
 }
 
 // NewFinder takes the format of the cluster's own reading length.
-func NewFinder(format *frame.Format) *Finder {
-	return &Finder{format: format, chunk: 1 << 15, heard: map[uint64]times{}}
+func NewFinder(format *frame.Format, extracts *Extracts) *Finder {
+	return &Finder{format: format, extracts: extracts, chunk: 1 << 15, heard: map[uint64]times{}}
 }
 
 const (
-	// A page is of up to pageChunks, which take about a tenth of a second to read, or of more if filters spare it most of them.
-	pageChunks, filteredChunks = 8, 32
+	// A page is of up to pageChunks, which take about a tenth of a second to read, or of more if filters or extracts spare it most of them.
+	pageChunks, filteredChunks, extractedChunks = 8, 32, 256
 	// The filters are worth asking for up to mostKeys addresses.
 	mostKeys = 256
 	// A page has up to mostFound reports, and a chunk is remembered by up to chunkSpans.
@@ -70,19 +70,16 @@ func (f *Finder) Page(asked *control.UnexplainedQuery, floor, end uint64, scan S
 	for to > floor && f.lacks((to-1)/f.chunk, q.heard) {
 		to = max(floor, (to-1)/f.chunk*f.chunk)
 	}
-	page.From = f.pageFrom(floor, to, &q, keys != nil)
-
+	var known map[uint64]*extract
+	page.From, known = f.plan(floor, to, &q, keys != nil)
 	from, heard := page.From, map[uint64]times{}
-	page.Whole, err = scan(from, to, keys, func(position uint64, verdict []byte) {
-		r, finding, err := record.ParseVerdict(verdict)
-		if err != nil || finding.EUI != 0 || finding.Session != 0 {
-			return
-		}
+	page.Whole, err = f.read(from, to, keys, known, scan, func(position uint64, verdict []byte) {
+		r, _, _ := record.ParseVerdict(verdict) // as read has
 		if q.heard != nil {
 			heard[position/f.chunk] = heard[position/f.chunk].with(heardWithin(r))
 		}
 		if q.wants(position, r) {
-			page.add(Found{position, bytes.Clone(verdict)})
+			page.add(Found{position, verdict})
 		}
 	})
 	if page.Whole && err == nil && q.heard != nil {
@@ -92,6 +89,73 @@ func (f *Finder) Page(asked *control.UnexplainedQuery, floor, end uint64, scan S
 	return page, err
 }
 
+// plan returns where the page that ends at a position begins, and the extracts that there are of its chunks.
+func (f *Finder) plan(floor, to uint64, q *query, filtered bool) (from uint64, known map[uint64]*extract) {
+	known = map[uint64]*extract{}
+	for work := 0.0; work < 1 && to > floor && !f.lacks((to-1)/f.chunk, q.heard); {
+		chunk := (to - 1) / f.chunk
+		to = max(floor, chunk*f.chunk)
+		switch e, found := f.extracts.Get(chunkName{f, chunk}); {
+		case found && e.from <= to:
+			known[chunk], work = e, work+max(1.0/extractedChunks, float64(len(e.index))/float64(f.chunk)/pageChunks)
+		case filtered:
+			work += 1.0 / filteredChunks
+		default:
+			work += 1.0 / pageChunks
+		}
+	}
+	return to, known
+}
+
+// read visits the unexplained verdicts from one position up to another, in order, and may leave out those that lack the keys.
+// It scans only what the known extracts lack, and keeps extracts of that. The visitor may keep a verdict.
+func (f *Finder) read(from, to uint64, keys []uint64, known map[uint64]*extract, scan Scan, visit func(uint64, []byte)) (whole bool, _ error) {
+	for whole = true; from < to; {
+		first := from / f.chunk
+		stretch, end := []*extract{known[first]}, min(to, (first+1)*f.chunk)
+		if had := known[first]; had == nil || had.to < end {
+			for end < to && known[end/f.chunk] == nil { // one scan, since a pack may lie across two chunks
+				end = min(to, end+f.chunk)
+			}
+			var sound bool
+			var err error
+			if stretch, sound, err = f.extract(had, from, end, keys, scan); err != nil {
+				return false, err
+			}
+			whole = whole && sound
+		}
+		for _, e := range stretch {
+			for position, verdict := range e.between(from, end) {
+				visit(position, verdict)
+			}
+		}
+		from = end
+	}
+	return whole, nil
+}
+
+// extract scans from one position up to another, or goes on from the first chunk's extract if it has one.
+func (f *Finder) extract(had *extract, from, to uint64, keys []uint64, scan Scan) (stretch []*extract, whole bool, err error) {
+	first := from / f.chunk
+	for chunk := first; chunk*f.chunk < to; chunk++ {
+		stretch = append(stretch, &extract{from: max(from, chunk*f.chunk), to: min(to, (chunk+1)*f.chunk)})
+	}
+	if had != nil {
+		from, stretch[0] = had.to, &extract{had.from, stretch[0].to, slices.Clip(had.index), slices.Clip(had.verdicts)}
+	}
+	whole, err = scan(from, to, keys, func(position uint64, verdict []byte) {
+		if _, finding, err := record.ParseVerdict(verdict); err == nil && finding.EUI == 0 && finding.Session == 0 {
+			stretch[position/f.chunk-first].add(position, verdict)
+		}
+	})
+	if whole && err == nil && keys == nil {
+		for i, e := range stretch {
+			f.extracts.Put(chunkName{f, first + uint64(i)}, e, 8*cap(e.index)+cap(e.verdicts))
+		}
+	}
+	return stretch, whole, err
+}
+
 // add leaves the older half of a full page to the next.
 func (p *Page) add(one Found) {
 	if len(p.Found) == mostFound {
@@ -99,17 +163,6 @@ func (p *Page) add(one Found) {
 		p.From = p.Found[0].Position
 	}
 	p.Found = append(p.Found, one)
-}
-
-func (f *Finder) pageFrom(floor, to uint64, q *query, filtered bool) uint64 {
-	chunks := pageChunks
-	if filtered {
-		chunks = filteredChunks
-	}
-	for ; chunks > 0 && to > floor && !f.lacks((to-1)/f.chunk, q.heard); chunks-- {
-		to = max(floor, (to-1)/f.chunk*f.chunk)
-	}
-	return to
 }
 
 // lacks reports whether a chunk is known to have no report of some times, if any are given.

@@ -111,8 +111,8 @@ func (j *Join) shownBy(r record.Report) trellis.Shown {
 	return shown
 }
 
-// NewJoin takes up to a million seeds, some perhaps twice.
-func NewJoin(format *frame.Format, seeds []*control.Unexplained) *Join {
+// NewJoin takes up to a million seeds, some perhaps twice. It calls giveWay often.
+func NewJoin(format *frame.Format, seeds []*control.Unexplained, giveWay func()) *Join {
 	j := &Join{format: format, places: make(map[name]int32, len(seeds))}
 	for _, u := range slices.SortedStableFunc(slices.Values(seeds), func(a, b *control.Unexplained) int { return cmp.Compare(reportOf(a).UnixMs(), reportOf(b).UnixMs()) }) {
 		if _, known := j.places[nameOf(u)]; known {
@@ -126,6 +126,7 @@ func NewJoin(format *frame.Format, seeds []*control.Unexplained) *Join {
 	slices.Sort(j.bands)
 	for _, s := range j.seeds {
 		j.link(s.Unexplained)
+		giveWay()
 	}
 	return j
 }

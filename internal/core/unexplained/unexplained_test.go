@@ -25,7 +25,7 @@ type rig struct {
 }
 
 func newRig(seed uint64) *rig {
-	r := &rig{Rand: rand.New(rand.NewPCG(seed, 0)), finder: NewFinder(frame.Default())}
+	r := &rig{Rand: rand.New(rand.NewPCG(seed, 0)), finder: NewFinder(frame.Default(), NewExtracts(0))}
 	r.finder.chunk = 16
 	return r
 }
@@ -106,9 +106,36 @@ func TestPagesGiveEachWantedReportOnce(t *testing.T) {
 	}
 }
 
+// Extracts must change no answer, however the feed has grown, and whichever of them are left.
+func TestExtractsGiveTheSamePagesAndEachVerdictIsReadOnce(t *testing.T) {
+	for seed := range uint64(60) {
+		r, roomy := newRig(seed), seed%2 == 0
+		plain, keeping := r.finder, NewFinder(frame.Default(), NewExtracts(1<<30))
+		if keeping.chunk = plain.chunk; !roomy {
+			keeping.extracts = NewExtracts(r.IntN(20_000))
+		}
+		for range 20 {
+			for range r.IntN(100) {
+				r.add(r.noise(), 0, []record.Finding{unexplained, {EUI: 1, Session: 1}}[r.IntN(2)])
+			}
+			wide, floor := r.Uint64N(2000), r.Uint64N(300)
+			r.finder = plain
+			want := r.all(&control.UnexplainedQuery{Wide: wide}, floor)
+			r.finder = keeping
+			if got := r.all(&control.UnexplainedQuery{Wide: wide}, floor); !slices.Equal(got, want) {
+				t.Fatalf("seed %d finds %v, and not %v", seed, got, want)
+			}
+			r.read = 0
+			if r.all(&control.UnexplainedQuery{Wide: wide}, floor); roomy && r.read > 0 {
+				t.Fatalf("seed %d read %d verdicts again", seed, r.read)
+			}
+		}
+	}
+}
+
 func TestAFloodIsReadInBoundedPages(t *testing.T) {
 	r := newRig(1)
-	r.finder = NewFinder(frame.Default())
+	r.finder = NewFinder(frame.Default(), NewExtracts(0))
 	data := r.noise()
 	for range 3 * mostFound {
 		r.add(data, 0, unexplained)
@@ -136,7 +163,7 @@ func TestSiblingsAreFoundAnywhereAndOtherTimesAreReadOnlyOnce(t *testing.T) {
 		}
 		seeds := []*control.Unexplained{{Report: record.AppendReport(nil, &api.Report{Frame: r.garbled(sent, 25, 40)}, 2, heard.Milliseconds())}}
 		for _, mostRead := range []int{len(r.verdicts), 250} {
-			join := NewJoin(frame.Default(), seeds)
+			join := NewJoin(frame.Default(), seeds, func() {})
 			r.read = 0
 			for _, position := range r.all(SiblingsOf(seeds, skew), 0) {
 				report, _, _ := record.ParseVerdict(r.verdicts[position])
@@ -161,7 +188,7 @@ func TestAJoinKeepsTransmissionsApart(t *testing.T) {
 		}
 	}
 	r.Shuffle(len(seeds), func(a, b int) { seeds[a], seeds[b] = seeds[b], seeds[a] })
-	groups := NewJoin(frame.Default(), slices.Concat(seeds, seeds[:100])).Groups()
+	groups := NewJoin(frame.Default(), slices.Concat(seeds, seeds[:100]), func() {}).Groups()
 	if len(groups) != transmissions || slices.ContainsFunc(groups, func(g Group) bool { return len(g) != 3 }) {
 		t.Errorf("they are in %d groups", len(groups))
 	}
@@ -183,7 +210,7 @@ func pairsOf(t *testing.T, crc api.RadioCRC, sent func(r *rig) []byte, damage fu
 			others = append(others, heard(2, 2000))
 		}
 	}
-	join := NewJoin(frame.Default(), seeds)
+	join := NewJoin(frame.Default(), seeds, func() {})
 	for _, u := range others {
 		join.Add(u)
 	}

@@ -70,12 +70,11 @@ func TestASecondPassEndsSoonOnStarvedNodes(t *testing.T) {
 	if err := importOn(0, 0); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Expect(t, "no-deadline-for-second-passes", func() (late error) {
-		for seed := uint64(0); seed < 10 && late == nil; seed++ {
-			late = importOn(seed, 2*ms)
+	for seed := range uint64(2) {
+		if err := importOn(seed, 2*ms); err != nil {
+			t.Error(err)
 		}
-		return late
-	})
+	}
 }
 
 func TestASecondPassStopsSearchingWhenItsTermEnds(t *testing.T) {

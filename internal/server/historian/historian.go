@@ -22,10 +22,8 @@ import (
 )
 
 const (
-	lookEvery = 50 * time.Millisecond // for a refill to do, or for spare time
+	lookEvery = 50 * time.Millisecond // for a refill to do
 	fitEvery  = time.Second
-	// recallEvery paces a node's refill, at a million traces a second.
-	recallEvery = time.Millisecond
 )
 
 // Config connects a Historian to its node.
@@ -39,11 +37,11 @@ type Config struct {
 	Borrow func(context.Context) ([]byte, error)
 	// Erased, if set, returns the meters of which the models must have no sample.
 	Erased func() []uint64
-	// Busy reports whether the node needs its CPU for reports and searches. A refill then waits.
-	Busy func() bool
+	// Cores is how many replicas may refill the index at once.
+	Cores int
 	// Starting, if set, reports whether it needs its CPU to start its shards. The first fit, which takes seconds, then waits.
 	Starting func() bool
-	// Spare, if set, paces the fits once there are models. A backlog makes them stale, just when it needs the CPU itself.
+	// Spare, if set, paces the refills, and the fits once there are models. A backlog makes them stale, just when it needs the CPU itself.
 	Spare  *sparetime.Budget
 	Logger *slog.Logger
 }
@@ -123,29 +121,35 @@ func (h *Historian) Run(ctx context.Context) {
 	_ = tasks.Wait() // none of them fails
 }
 
-// recall carries out the refills.
+// recall carries out the refills, in spare time on all cores.
 func (h *Historian) recall(ctx context.Context) {
-	for ticker := loop.NewTicker(h.cfg.Process, lookEvery); h.await(ctx, ticker); {
-		if h.Predicts() && !h.cfg.Busy() {
-			for _, l := range h.attached() {
-				l.recallSome()
-			}
+	var turn atomic.Uint32
+	loop.Every(ctx, h.cfg.Process, lookEvery, func() {
+		if !h.Indexing() {
+			return
+		}
+		workers := loop.NewGroup(h.cfg.Process)
+		for range max(1, h.cfg.Cores) {
+			workers.Go(func() {
+				for more := true; more && h.cfg.Spare.Await(ctx, admit.Index); {
+					more = h.recallSome(ctx, &turn)
+				}
+			})
+		}
+		_ = workers.Wait() // none of them fails
+	})
+}
+
+// recallSome has the next replica that can enter a few traces, and reports whether there was one. It does not wait long for one that is held up.
+func (h *Historian) recallSome(ctx context.Context, turn *atomic.Uint32) bool {
+	links, done := h.attached(), loop.NewBell()
+	for range links {
+		if links[int(turn.Add(1))%len(links)].recallSome(done) {
+			h.cfg.Process.Wait(ctx, done, lookEvery)
+			return loop.Sleep(ctx, h.cfg.Process, 0)
 		}
 	}
-}
-
-// await waits between two rounds of recall, and reports whether ctx lives.
-func (h *Historian) await(ctx context.Context, usual *loop.Ticker) bool {
-	if !h.Indexing() {
-		return usual.Wait(ctx, nil)
-	}
-	return loop.Sleep(ctx, h.cfg.Process, h.rest())
-}
-
-// rest returns the time between two rounds of a refill. Each round takes a few traces
-// of every replica, so a node with fewer and larger ones refills with more rounds.
-func (h *Historian) rest() time.Duration {
-	return min(max(time.Duration(len(h.attached()))*recallEvery, lookEvery/5), lookEvery)
+	return false
 }
 
 // fit renews the models, and sizes the index.

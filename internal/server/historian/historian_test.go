@@ -12,8 +12,12 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/lab/simulation/virtual"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/sparetime"
 )
 
 var kind = history.Kind{Type: "counter", Len: 40, Port: 1}
@@ -33,7 +37,7 @@ func noPeer(context.Context) ([]byte, error) { return nil, errors.New("no peer")
 
 // live runs a historian for a few simulated seconds, and reports whether it can then predict.
 func live(t *testing.T, cfg Config, lessons int) (h *Historian, predicts bool) {
-	cfg.Busy, cfg.Logger = func() bool { return false }, slog.New(slog.DiscardHandler)
+	cfg.Logger = slog.New(slog.DiscardHandler)
 	synctest.Test(t, func(t *testing.T) {
 		h = New(cfg)
 		link := NewLink(func(func(*shard.State)) bool { return false })
@@ -102,10 +106,11 @@ func TestAReplicaIsIndexedOnceItsRefillHasEnded(t *testing.T) {
 	})
 	h.predicts.Store(true)
 	h.Attach(link)
+	recall := func() { link.recallSome(nil) }
 	for i, step := range []struct {
 		do      func()
 		indexed int
-	}{{func() {}, 0}, {link.recallSome, 1}, {link.refill, 0}, {link.recallSome, 1}} {
+	}{{func() {}, 0}, {recall, 1}, {link.refill, 0}, {recall, 1}} {
 		step.do()
 		if h.Indexed() != step.indexed || h.Indexing() != (step.indexed == 0) {
 			t.Errorf("after step %d, %d replicas are indexed, and indexing is %t", i, h.Indexed(), h.Indexing())
@@ -117,7 +122,13 @@ func TestTracesAreRecalledOnlyOnceSomeCanBePredictedAndTheNodeHasTime(t *testing
 	t.Parallel()
 	for _, c := range []struct{ predicts, busy bool }{{false, false}, {true, false}, {true, true}} {
 		synctest.Test(t, func(t *testing.T) {
-			h, recalled := New(Config{Busy: func() bool { return c.busy }}), false
+			var gauge admit.Gauge
+			spare := sparetime.New(loop.System, &gauge.Spare, 1)
+			if c.busy {
+				gauge.Update(admit.Signals{Now: loop.System.Now(), CPUWait: time.Second})
+				spare.Book(admit.Index, time.Second)
+			}
+			h, recalled := New(Config{Spare: spare}), false
 			h.predicts.Store(c.predicts)
 			h.Attach(NewLink(func(func(*shard.State)) bool {
 				recalled = true
@@ -132,15 +143,29 @@ func TestTracesAreRecalledOnlyOnceSomeCanBePredictedAndTheNodeHasTime(t *testing
 	}
 }
 
-func TestFewLargeReplicasRefillAsFastAsManySmall(t *testing.T) {
-	for _, replicas := range []int{12, 18, 48} {
-		h := New(Config{})
+func TestARefillUsesEveryCoreAndNeverRests(t *testing.T) {
+	const cores, piece = 4, time.Millisecond
+	for _, replicas := range []int{4, 12, 48} {
+		world, pieces := virtual.NewWorld(1), 0
+		process, state := world.NewProcess(), shard.New(frame.Default(), nil, nil)
+		h := New(Config{Process: process, Cores: cores})
 		h.predicts.Store(true)
 		for range replicas {
-			h.Attach(NewLink(nil))
+			var link *Link
+			link = NewLink(func(visit func(*shard.State)) bool {
+				process.Go(func() {
+					loop.Sleep(t.Context(), process, piece)
+					visit(state)
+					link.refill()
+					pieces++
+				})
+				return true
+			})
+			h.Attach(link)
 		}
-		if rate := float64(replicas*recallAtOnce) / h.rest().Seconds(); rate < 0.9e6 || rate > 1.1e6 {
-			t.Errorf("%d replicas give %.0f traces a second", replicas, rate)
+		process.Go(func() { h.recall(t.Context()) })
+		if world.Run(time.Second, func() bool { return false }); pieces < 900*cores || pieces > 1000*cores {
+			t.Errorf("%d replicas gave %d pieces in a second", replicas, pieces)
 		}
 	}
 }

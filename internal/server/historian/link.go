@@ -2,10 +2,13 @@ package historian
 
 import (
 	"sync/atomic"
+	"time"
 
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/stats"
+	"fernmoor.example/reweave/internal/loop"
 )
 
 // recallAtOnce traces hold up a shard for about 300 µs.
@@ -73,14 +76,19 @@ func (l *Link) refill() {
 	l.refilling.Store(true)
 }
 
-// recallSome asks for the next few traces of a refill. A walk that is under way
+// recallSome asks for the next few traces of a refill. If it reports true, done is signalled once they are in. A walk that is under way
 // goes on to its end, so that frequent refills cannot starve the last traces.
-func (l *Link) recallSome() {
+func (l *Link) recallSome(done chan<- struct{}) (asked bool) {
 	if !l.refilling.Load() || l.recalling.Swap(true) {
-		return
+		return false
 	}
-	asked := l.visit(func(state *shard.State) {
-		defer l.recalling.Store(false)
+	cfg := &l.historian.Load().cfg
+	asked = l.visit(func(state *shard.State) {
+		defer func(began time.Duration) {
+			cfg.Spare.Book(admit.Index, cfg.Process.Now()-began)
+			l.recalling.Store(false)
+			loop.Signal(done)
+		}(cfg.Process.Now())
 		if !l.walking {
 			l.stale.Store(false)
 			l.place = stats.TracePlace{}
@@ -96,6 +104,7 @@ func (l *Link) recallSome() {
 	if !asked {
 		l.recalling.Store(false)
 	}
+	return asked
 }
 
 // count asks for the replica's size, and notices if a snapshot has replaced its state.

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/feed"
 )
@@ -17,20 +17,19 @@ const (
 	mendEvery = 200 * time.Millisecond
 	// mendRetry follows an attempt that left something damaged.
 	mendRetry = 2 * time.Second
-	// Heavy work rests so many times as long as it has taken.
-	rests = 3
 	// scrubAfter spares the segments that consumers are still reading.
 	scrubAfter = time.Hour
 )
 
-// scrub reads a megabyte of each archive, one of tables, and a segment of a feed each second, of each shard in turn.
+// scrub reads a megabyte of each archive, one of tables, and a segment of a feed each second, of each shard in turn, while there is spare time.
 func scrub(ctx context.Context, set *Set) {
 	env, turn := set.env, int(set.env.Process.Uint64()>>40) // so that frequent restarts leave no shard out
 	loop.Every(ctx, env.Process, time.Second, func() {
 		shards := set.Shards()
-		if len(shards) == 0 {
+		if len(shards) == 0 || !env.Spare.Has(admit.Scrub) {
 			return
 		}
+		defer func(began time.Duration) { env.Spare.Book(admit.Scrub, env.Process.Now()-began) }(env.Process.Now())
 		turn++
 		s := shards[turn%len(shards)]
 		s.scrubArchives()
@@ -80,10 +79,10 @@ func mendFeeds(ctx context.Context, set *Set) {
 }
 
 // regainHistory has each feed find out whether it has lost the start of its history, and fetch it. They take turns,
-// since one that has yet to ask serves nobody from its start. Gigabytes may come, so it rests for most of the time.
+// since one that has yet to ask serves nobody from its start. Gigabytes may come, so it works in spare time.
 func regainHistory(ctx context.Context, set *Set) {
 	env, failedAt, files := set.env, map[*feed.Feed]time.Duration{}, 0
-	workAndRest(ctx, env.Process, func() (worked time.Duration, more bool) {
+	round := func() (more bool) {
 		maps.DeleteFunc(failedAt, func(_ *feed.Feed, at time.Duration) bool { return env.Process.Now()-at >= mendRetry })
 		before := files
 		for _, s := range set.Shards() {
@@ -96,9 +95,11 @@ func regainHistory(ctx context.Context, set *Set) {
 				if _, failed := failedAt[f]; failed || !s.summary.Load().current {
 					return
 				}
+				env.Spare.Await(ctx, admit.Rebuild)
 				began := env.Process.Now()
 				if fetched, err := f.Regain(room, s.mender.fetcher(ctx, f)); fetched {
-					files, worked = files+1, worked+env.Process.Now()-began
+					files++
+					env.Spare.Book(admit.Rebuild, env.Process.Now()-began)
 				} else if err != nil {
 					failedAt[f] = env.Process.Now()
 				}
@@ -107,22 +108,17 @@ func regainHistory(ctx context.Context, set *Set) {
 			regain(s.Verdicts, func() uint64 { return room().verdicts })
 		}
 		if files > before {
-			return worked, true
+			return true
 		}
 		if files > 0 {
 			env.Logger.Info("fetched old history that this node lacked", "files", files)
 		}
 		files = 0
-		return 0, false
-	})
-}
-
-// workAndRest repeats a round of fetching, which says how long it has worked, and whether more may be left.
-func workAndRest(ctx context.Context, p loop.Process, round func() (worked time.Duration, more bool)) {
-	for pause := mendEvery; loop.Sleep(ctx, p, pause); {
-		pause = mendEvery
-		if worked, more := round(); more {
-			pause = min(rests*worked, timing.Deadline)
+		return false
+	}
+	for pause := mendEvery; loop.Sleep(ctx, env.Process, pause); {
+		if pause = mendEvery; round() {
+			pause = 0
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package hosted
 
 import (
+	"context"
 	"log/slog"
 	"path/filepath"
 	"strconv"
@@ -16,6 +17,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/arrivals"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/space"
+	"fernmoor.example/reweave/internal/core/unexplained"
 	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
@@ -25,6 +27,7 @@ import (
 	"fernmoor.example/reweave/internal/server/peers"
 	"fernmoor.example/reweave/internal/server/routing"
 	"fernmoor.example/reweave/internal/sparetime"
+	"fernmoor.example/reweave/internal/store/feed"
 	"fernmoor.example/reweave/internal/store/seal"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
@@ -90,13 +93,28 @@ type env struct {
 	importingUntil atomic.Int64
 	behindAt       atomic.Int64 // see Set.BehindAt
 
+	extracts *unexplained.Extracts
+	unpacked *feed.Unpacked
+
 	spare *vfs.Spare
 	// copyBytes is the most that a shard's checkpoint may write before it deletes as much.
 	copyBytes atomic.Int64
 }
 
+// These are taken only while second passes run, and while consumers are behind. The first holds half a million reports.
+const extractBytes, unpackedBytes = 64 << 20, 64 << 20
+
+func ageCaches(ctx context.Context, set *Set) {
+	env := set.env
+	loop.Every(ctx, env.Process, 5*time.Second, func() {
+		env.extracts.Age(env.Process.Now())
+		env.unpacked.Age(env.Process.Now())
+	})
+}
+
 func newEnv(cfg Config) *env {
 	env := &env{Config: cfg, ticketBase: cfg.Process.Uint64() >> 1}
+	env.extracts, env.unpacked = unexplained.NewExtracts(extractBytes), feed.NewUnpacked(unpackedBytes)
 	env.disk.Store(&space.Disk{})
 	env.spare = vfs.NewSpare(cfg.FS, cfg.Process, filepath.Join(cfg.Dir, "spare"), func() bool {
 		return env.disk.Load().CrampedFor(uint64(env.copyBytes.Load()))

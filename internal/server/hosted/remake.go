@@ -36,7 +36,8 @@ func (m *mender) remake() (some bool, err error) {
 	}
 	err = errors.Join(err, r.readings.Finish(), r.verdicts.Finish(), r.kept.Finish())
 	now := s.env.Process.Now()
-	m.nextRemake = now + rests*(now-began)
+	const patience = 3 // the next attempt is seldom any luckier
+	m.nextRemake = now + patience*(now-began)
 	return err == nil, err
 }
 

@@ -1,6 +1,7 @@
 package hosted
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sort"
@@ -11,10 +12,12 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/passes"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/unexplained"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/feed"
@@ -22,8 +25,11 @@ import (
 
 // SecondPass is a replica's part in searching reports again.
 type SecondPass struct {
-	s    *Shard
-	owed atomic.Int32
+	s        *Shard
+	owed     atomic.Int32
+	ledSince atomic.Int64 // a time of the Process, or 0
+	// reading lets one query read at a time, so that the others find its extracts.
+	reading loop.Lock
 	// These belong to the group's goroutine.
 	finder     *unexplained.Finder
 	generation uint64 // of the feed that finder knows
@@ -66,6 +72,12 @@ func (p *SecondPass) Lead(ctx context.Context, in Term, f func(leader.SecondPass
 // Owed counts the shard's passes, if this replica leads it.
 func (p *SecondPass) Owed() int { return int(p.owed.Load()) }
 
+// Settled reports whether this replica has led for a hold. Until then its node has the last leader's copies to search.
+func (p *SecondPass) Settled() bool {
+	since := time.Duration(p.ledSince.Load())
+	return since > 0 && p.s.env.Process.Now()-since >= timing.Hold
+}
+
 // past is what a replica knows of the ages of its verdicts.
 type past struct {
 	finder     *unexplained.Finder
@@ -80,7 +92,7 @@ func (p *SecondPass) past(ctx context.Context) (*past, error) {
 	s, known := p.s, new(past)
 	return known, p.visit(ctx, func() {
 		if generation := s.Generation(); p.finder == nil || p.generation != generation {
-			p.finder, p.generation = unexplained.NewFinder(s.env.Format), generation
+			p.finder, p.generation = unexplained.NewFinder(s.env.Format, s.env.extracts), generation
 		}
 		*known = past{finder: p.finder, generation: p.generation, ages: append(ages(nil), s.ages...), now: s.state.Clock() + s.env.Process.Now() - s.appliedAt}
 		known.ageStep, known.unixMs = ageStep(s.env.History), s.env.Process.Wall().UnixMilli()
@@ -155,8 +167,8 @@ func (p *SecondPass) Unexplained(ctx context.Context, q *control.UnexplainedQuer
 		return nil, status.Errorf(codes.Unavailable, "shard %d: %v", s.number, err)
 	}
 	floor := known.since(age)
-	page, err := known.finder.Page(q, max(floor, oldest), s.Verdicts.End(), p.scan(ctx))
-	if err = errors.Join(err, ctx.Err()); err != nil || known.generation != s.Generation() {
+	page, err := p.page(ctx, known.finder, q, max(floor, oldest))
+	if err != nil || known.generation != s.Generation() {
 		return nil, status.Errorf(codes.Unavailable, "shard %d cannot be read on node %d: %v", s.number, s.env.ID, err)
 	}
 	reply := &control.UnexplainedPage{From: page.From, To: page.To, Last: page.Last, Partial: !page.Whole || page.From <= oldest && floor < oldest}
@@ -171,30 +183,32 @@ func (p *SecondPass) Unexplained(ctx context.Context, q *control.UnexplainedQuer
 	return reply, nil
 }
 
-// scan reads for half of the time, a few milliseconds at once, so that live reports never wait long for its core.
-func (p *SecondPass) scan(ctx context.Context) unexplained.Scan {
-	const slice, longestPause = 2 * time.Millisecond, 10 * time.Millisecond
-	process := p.s.env.Process
-	return func(from, to uint64, keys []uint64, visit func(uint64, []byte)) (bool, error) {
-		began := process.Now()
-		return p.s.Verdicts.Scan(from, to, keys, func(run feed.Run) bool {
+// page reads one in spare time.
+func (p *SecondPass) page(ctx context.Context, finder *unexplained.Finder, q *control.UnexplainedQuery, floor uint64) (unexplained.Page, error) {
+	if !p.s.env.Process.Wait(ctx, p.reading, loop.Forever) {
+		return unexplained.Page{}, ctx.Err()
+	}
+	defer p.reading.Release()
+	turn := p.s.env.Spare.Take(ctx, admit.SecondPass)
+	defer turn.End()
+	return finder.Page(q, floor, p.s.Verdicts.End(), func(from, to uint64, keys []uint64, visit func(uint64, []byte)) (bool, error) {
+		whole, err := p.s.Verdicts.Scan(from, to, keys, func(run feed.Run) bool {
 			for position, verdict := range run.All() {
 				visit(position, verdict)
 			}
-			if worked := process.Now() - began; worked >= slice {
-				loop.Sleep(ctx, process, min(worked, longestPause))
-				began = process.Now()
-			}
-			return ctx.Err() == nil
+			return turn.Yield(ctx)
 		})
-	}
+		return whole, cmp.Or(err, ctx.Err())
+	})
 }
 
 // count must follow each entry of a leader's, and each change of role.
 func (p *SecondPass) count() {
 	owed := 0
-	if p.s.term != nil {
-		owed = p.s.term.leader.SecondPass().Owed()
+	if p.s.term == nil {
+		p.ledSince.Store(0)
+	} else if owed = p.s.term.leader.SecondPass().Owed(); p.ledSince.Load() == 0 {
+		p.ledSince.Store(int64(p.s.env.Process.Now()))
 	}
 	p.owed.Store(int32(owed))
 }

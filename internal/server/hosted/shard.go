@@ -16,6 +16,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/retry"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/core/verify"
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/historian"
 	"fernmoor.example/reweave/internal/server/routing"
 	"fernmoor.example/reweave/internal/store/feed"
@@ -73,9 +74,9 @@ type Shard struct {
 
 func newShard(h *Group) *Shard {
 	env := h.env
-	dir, on := env.feedDir(h.number), feed.Options{FS: env.FS, Process: env.Process, Gate: env.Host.Gate(), SegmentBlocks: env.FeedSegmentBlocks}
+	dir, on := env.feedDir(h.number), feed.Options{FS: env.FS, Process: env.Process, Gate: env.Host.Gate(), SegmentBlocks: env.FeedSegmentBlocks, Unpacked: env.unpacked}
 	s := &Shard{Group: h}
-	s.SecondPass.s = s
+	s.SecondPass.s, s.SecondPass.reading = s, loop.NewLock(1)
 	on.Needed = func() uint64 { return s.state.Kept().First }
 	on.Packing = feed.Unpadded{}
 	s.kept = feed.New(filepath.Join(dir, "kept"), on)

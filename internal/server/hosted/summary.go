@@ -179,6 +179,14 @@ func (set *Set) Prefixes() []byte {
 	return nil
 }
 
+// Sessions counts those of all the replicas here.
+func (set *Set) Sessions() (sessions uint64) {
+	for _, s := range set.Shards() {
+		sessions += s.summary.Load().totals.GetSessions()
+	}
+	return sessions
+}
+
 // BytesToCome returns the memory that the registered meters have yet to take here.
 func (set *Set) BytesToCome() (bytes uint64) {
 	for _, s := range set.Shards() {

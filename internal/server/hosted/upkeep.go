@@ -20,7 +20,7 @@ const diskEvery = 200 * time.Millisecond
 
 // Upkeep returns the tasks that must run beside a Set.
 func Upkeep(set *Set) (tasks []func(context.Context)) {
-	for _, task := range []func(context.Context, *Set){tickLeaders, survey, trimFeeds, windClocks, followConfirmations, mendFeeds, probeFeeds, regainHistory, holdSpare, scrub, forgetRemoved, regainListings, forgetErasures, blankErased, blankMoved, passTroubles} {
+	for _, task := range []func(context.Context, *Set){tickLeaders, survey, trimFeeds, windClocks, followConfirmations, mendFeeds, probeFeeds, regainHistory, holdSpare, ageCaches, scrub, forgetRemoved, regainListings, forgetErasures, blankErased, blankMoved, passTroubles} {
 		tasks = append(tasks, func(ctx context.Context) { task(ctx, set) })
 	}
 	return tasks

@@ -61,6 +61,7 @@ type Node struct {
 	pulse    *pulse.Pulse
 	watcher  *steering.Watcher
 	admin    *admin.Node
+	surge    space.Surge
 	tasks    []func(context.Context)
 }
 
@@ -87,7 +88,7 @@ func (n *Node) Open() (err error) {
 	others := &peers.Peers{Self: n.ID, Process: n.Process, Mesh: n.mesh, Router: n.router, Connect: n.Network.Peer}
 	models := historian.New(historian.Config{
 		FS: n.FS, Process: n.Process, Path: filepath.Join(n.Dir, "models"), Borrow: others.FullestModels, Logger: n.Logger,
-		Busy: n.atLeast(admit.Defer), Spare: n.spare,
+		Cores: n.Cores, Spare: n.spare,
 		Starting: func() bool { return n.WithoutModels || n.watcher.Assessment().Mustering },
 		Erased:   func() []uint64 { return n.replicas.ErasedMeters() },
 	})
@@ -116,7 +117,7 @@ func (n *Node) Open() (err error) {
 		Layout: n.layout, Router: n.router, Peers: others, Pool: n.searcher.Pool(), Arrivals: n.searcher.Arrivals(), Historian: models, Metrics: n.metrics,
 		Applied: n.feeds.Applied, Spare: n.spare, Strained: func() bool { return n.intake.Decision().ShortOfCPU }, Keys: keys,
 	}, replica.Config{
-		Transport: transport{n.mesh, n.Network, n.feeds}, Marks: n.Marks, KeepVote: n.KeepVote, Cores: n.Cores, DiskBytes: n.LogSizedFor,
+		Transport: transport{n.mesh, n.Network, n.feeds}, Marks: n.Marks, KeepVote: n.KeepVote, Cores: n.Cores, Spare: n.spare, DiskBytes: n.LogSizedFor,
 		Lost: func(peer replica.NodeID) bool { return !n.mesh.Alive(uint32(peer)) },
 		RoundTrip: func(peer replica.NodeID) time.Duration {
 			trip, _ := n.mesh.RoundTrip(uint32(peer))
@@ -147,7 +148,7 @@ func (n *Node) Open() (err error) {
 	dropper := &steering.Dropper{Node: steered, Peers: others}
 	again := secondpass.New(secondpass.Node{
 		ID: n.ID, Format: n.format, Process: n.Process, Logger: n.Logger, Layout: n.layout, Router: n.router, Peers: others, Replicas: n.replicas,
-		Pool: n.searcher.Pool(), Index: models.Index, Lengths: n.intake.Lengths, Searchers: n.searchWorkers(), Decision: n.intake.Decision, Dropped: n.searcher.Dropped,
+		Pool: n.searcher.Pool(), Index: models.Index, Lengths: n.intake.Lengths, Searchers: n.searchWorkers(), Cores: n.Cores, Level: n.intake.Level, Spare: n.spare, Dropped: n.searcher.Dropped,
 	})
 	n.admin = &admin.Node{
 		ID: n.ID, Format: n.format, Process: n.Process, Logger: n.Logger,
@@ -219,7 +220,8 @@ func (n *Node) Pressed() bool {
 // addSignals tells the overload controller what the intake does not know.
 func (n *Node) addSignals(s *admit.Signals) {
 	s.SearchWait, s.Searched = n.searcher.Load()
-	s.CPUWait = n.watcher.Assessment().Wait.CPU
+	wait := n.watcher.Assessment().Wait
+	s.CPUWait, s.IOWait = wait.CPU, wait.Disk+wait.Link
 	if s.CPU = s.Now * time.Duration(n.Cores); n.CPUTime != nil {
 		s.CPU, s.Cores = n.CPUTime(), n.Cores
 	}
@@ -245,7 +247,8 @@ func (n *Node) memoryNeeded() uint64 {
 }
 
 func (n *Node) mostReplicas() uint32 {
-	return space.MostReplicas(n.Memory, n.memoryNeeded(), len(n.replicas.Live()))
+	lasting := n.surge.Lasting(n.Process.Now(), n.Memory, n.replicas.Sessions(), n.memoryNeeded())
+	return space.MostReplicas(n.Memory, lasting, len(n.replicas.Live()))
 }
 
 func (n *Node) phases() pulse.Config {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
@@ -19,9 +18,8 @@ import (
 )
 
 const (
-	// Each of the search's workers is given offeredEach reports in every offerEvery, which
-	// takes about a tenth of its time. A node that is not calm gives a quarter as many.
-	offeredEach, offerEvery = 32, 50 * time.Millisecond
+	// An offer has about offeredEach reports for each of the search's workers. One that is refused is repeated after offerAgain, and then less often.
+	offeredEach, offerAgain, offerAtLeast = 64, 50 * time.Millisecond, 2 * time.Second
 	// A round gives up on reports that have been refused for insistFor.
 	insistFor = time.Minute
 )
@@ -31,15 +29,8 @@ var (
 	errStale   = errors.New("the reports were read too long ago, and must be read again")
 )
 
-// search has some groups searched, and reports false if any node may have lost a part of that work.
-func (r *round) search(ctx context.Context, groups []unexplained.Group) (whole bool, err error) {
-	before, err := r.survey(ctx)
-	if err == nil {
-		err = r.offer(ctx, groups)
-	}
-	if err != nil {
-		return false, err
-	}
+// awaitSearches gives the search its time for what has been offered, and reports false if any node may have lost a part of that work.
+func (r *round) awaitSearches(ctx context.Context, before survey) (whole bool, err error) {
 	// Strays that were slow to come set off searches of their own, which need their time too.
 	for range 2 {
 		loop.Sleep(ctx, r.Process, timing.Hold)
@@ -81,40 +72,31 @@ func searchAll(ctx context.Context, groups []unexplained.Group, search func(cont
 	return nil
 }
 
-// offer gives the groups to the search, a few at a time.
-func (r *round) offer(ctx context.Context, groups []unexplained.Group) error {
-	for len(groups) > 0 {
+// offer gives the groups to the search, a few at a time and as fast as the nodes take them. It returns how they were before.
+func (r *round) offer(ctx context.Context, groups []unexplained.Group) (before survey, err error) {
+	for before, err = r.survey(ctx); err == nil && len(groups) > 0; {
 		most, count := offeredEach*r.Searchers, 0
-		if r.Decision().Level > admit.Calm {
-			most /= 4
-		}
 		reports := 0
 		for ; count < len(groups) && reports < most; count++ {
 			reports += len(groups[count])
 		}
 		some := slices.Clone(groups[:count])
-		if err := r.insist(ctx, func() (bool, error) {
+		err = r.insist(ctx, func() (bool, error) {
 			refused := r.send(ctx, slices.Concat(some...))
 			// A group goes again whole, since the search keeps a copy for only some seconds.
 			some = slices.DeleteFunc(some, func(g unexplained.Group) bool {
 				return !slices.ContainsFunc(g, func(u *control.Unexplained) bool { return refused[string(u.Report)] })
 			})
 			return len(some) == 0, nil
-		}); err != nil {
-			return err
-		}
+		})
 		groups = groups[count:]
-		if over := reports - most; over > 0 { // no group is divided, so the next offer waits for the last one's excess
-			loop.Sleep(ctx, r.Process, offerEvery*time.Duration(over)/time.Duration(most))
-		}
 	}
-	return nil
+	return before, err
 }
 
-// insist repeats an offer until all of it is taken, at growing intervals, and then waits until the next is due.
+// insist repeats an offer until all of it is taken.
 func (r *round) insist(ctx context.Context, offer func() (all bool, err error)) error {
-	r.worked += offerEvery / restFactor // about the time that the search takes for it
-	for pause := offerEvery; pause < insistFor; pause *= 2 {
+	for pause, waited := offerAgain, time.Duration(0); waited < insistFor; pause, waited = min(2*pause, offerAtLeast), waited+pause {
 		if r.Process.Now()-r.began > hosted.PageLasts {
 			return errStale
 		}
@@ -125,7 +107,7 @@ func (r *round) insist(ctx context.Context, offer func() (all bool, err error)) 
 		if err != nil {
 			return err
 		}
-		if !loop.Sleep(ctx, r.Process, pause) || all {
+		if all || !loop.Sleep(ctx, r.Process, pause) {
 			return ctx.Err()
 		}
 	}
@@ -153,15 +135,20 @@ func (r *round) send(ctx context.Context, reports []*control.Unexplained) (refus
 		id := r.leaderOf(r.Router.Map().OfAddr(addr))
 		byNode[id] = append(byNode[id], &control.Unexplained{Report: u.Report, Epoch: u.Epoch, WaitedS: u.WaitedS + r.lastedS()})
 	}
+	nodes, asking := slices.Sorted(maps.Keys(byNode)), loop.NewGroup(r.Process)
+	left := make([][]*control.Unexplained, len(nodes))
+	for i, id := range nodes {
+		left[i] = byNode[id]
+		asking.Go(func() {
+			if reply, err := r.ask(ctx, id, &control.SearchAgainRequest{Reports: left[i]}); err == nil {
+				left[i] = reply.Refused
+			}
+		})
+	}
+	_ = asking.Wait() // none of them fails
 	refused = map[string]bool{}
-	for _, id := range slices.Sorted(maps.Keys(byNode)) {
-		reply, err := r.ask(ctx, id, &control.SearchAgainRequest{Reports: byNode[id]})
-		if err != nil {
-			reply = &control.SearchAgainReply{Refused: byNode[id]}
-		}
-		for _, u := range reply.Refused {
-			refused[string(u.Report)] = true
-		}
+	for _, u := range slices.Concat(left...) {
+		refused[string(u.Report)] = true
 	}
 	return refused
 }
@@ -187,9 +174,10 @@ func (w *Worker) SearchAgain(ctx context.Context, request *control.SearchAgainRe
 			}
 		}
 	}
+	hasTime := len(byShard) > 0 && w.awaitSearch(ctx, len(request.Reports))
 	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
 		refused := byShard[shard]
-		if h := w.Replicas.Get(shard); h != nil && w.hasTime() {
+		if h := w.Replicas.Get(shard); h != nil && hasTime {
 			refused, _ = w.offerTo(ctx, h.Shard, hosted.Term{}, refused, 0)
 		}
 		reply.Refused = append(reply.Refused, refused...)

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard/leader"
@@ -18,6 +20,7 @@ import (
 	"fernmoor.example/reweave/internal/core/unexplained"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/peers"
+	"fernmoor.example/reweave/internal/sparetime"
 )
 
 const (
@@ -30,14 +33,25 @@ const (
 	fewAddrs = 1 << 12
 )
 
-var errHeld = errors.New("a replica that may have more of the reports does not answer")
+var (
+	errHeld   = errors.New("a replica that may have more of the reports does not answer")
+	errBroken = errors.New("the round before has failed")
+)
 
 // round is one of a Worker's.
 type round struct {
 	*Worker
-	owed   []*owed
-	began  time.Duration
-	worked time.Duration // all its time but the waits
+	owed  []*owed
+	began time.Duration
+	ledBy map[int]uint32 // by group, as of the last survey
+
+	// Once begin has returned, read says that it has not failed. Once ended is closed, err is final.
+	read  bool
+	ended chan struct{}
+	err   error
+	// The search has been given the groups since before.
+	groups []unexplained.Group
+	before survey
 
 	isNoise func(record.Report, *frame.Layout) bool
 	// late has the reports that came late, which may lack a sibling, or lie behind their meters' counters. keyed has those that new keys may explain,
@@ -47,32 +61,60 @@ type round struct {
 	seeds                      int
 }
 
-func (r *round) run(ctx context.Context) error {
-	if err := r.read(ctx); err != nil {
-		return err
+// begin reads some of each pass, and gives it to the search.
+func (r *round) begin(ctx context.Context) (err error) {
+	if err = r.readSeeds(ctx); err == nil {
+		r.groups, err = r.join(ctx)
 	}
-	groups, err := r.join(ctx)
-	if err == nil {
-		err = searchAll(ctx, groups, r.search)
+	if err == nil && len(r.groups) > 0 {
+		r.before, err = r.offer(ctx, r.groups)
 	}
-	if err != nil {
+	r.late, r.keyed, r.newest, r.swept, r.read = nil, nil, nil, nil, err == nil
+	return err
+}
+
+// settle moves the passes on, once the search has had its time. It returns when that has been stored, or should have been.
+func (r *round) settle(ctx context.Context) error {
+	offered := true
+	err := searchAll(ctx, r.groups, func(ctx context.Context, groups []unexplained.Group) (whole bool, err error) {
+		if !offered {
+			if r.before, err = r.offer(ctx, groups); err != nil {
+				return false, err
+			}
+		}
+		offered = false
+		return r.awaitSearches(ctx, r.before)
+	})
+	if r.groups = nil; err != nil {
 		return err
 	}
 	if !slices.ContainsFunc(r.owed, func(o *owed) bool { return o.moved || !o.held }) {
 		err = errHeld
 	}
 	for _, o := range r.owed {
+		if earlier := o.after; earlier != nil {
+			if o.after = nil; !r.Process.Wait(ctx, earlier.ended, loop.Forever) || earlier.err != nil {
+				err = errors.Join(err, errBroken)
+				continue
+			}
+		}
 		if o.moved || o.held {
 			err = errors.Join(err, r.advance(ctx, o))
 		}
 	}
+	loop.Sleep(ctx, r.Process, lookEvery) // or the next round would read them again
 	return err
 }
 
-func (r *round) workedSince(began time.Duration) { r.worked += r.Process.Now() - began }
+// work does a piece in spare time.
+func (r *round) work(ctx context.Context, piece func(*sparetime.Turn)) {
+	turn := r.Spare.Take(ctx, admit.SecondPass)
+	defer turn.End()
+	piece(&turn)
+}
 
-// read takes a page of each pass in turn.
-func (r *round) read(ctx context.Context) error {
+// readSeeds takes a page of each pass in turn.
+func (r *round) readSeeds(ctx context.Context) error {
 	r.intact = map[*owed][]*control.Unexplained{}
 	if slices.ContainsFunc(r.owed, (*owed).isNews) {
 		err := r.inAllShards(ctx, &control.UnexplainedQuery{Wide: newest}, func(u *control.Unexplained) {
@@ -87,12 +129,12 @@ func (r *round) read(ctx context.Context) error {
 			return err
 		}
 	}
-	for until, left := r.worked+readFor, slices.Clone(r.owed); len(left) > 0 && r.seeds < mostSeeds && r.worked < until; r.turn++ {
+	for until, left := r.Process.Now()+readFor, slices.Clone(r.owed); len(left) > 0 && r.seeds < mostSeeds && r.Process.Now() < until; r.turn++ {
 		o := left[0]
 		if err := r.readPage(ctx, o); err != nil {
 			return err
 		}
-		if left = left[1:]; !o.done && !o.held {
+		if left = left[1:]; o.hasMore() {
 			left = append(left, o)
 		}
 	}
@@ -116,11 +158,11 @@ func (r *round) readPage(ctx context.Context, o *owed) error {
 	if err != nil {
 		return err
 	}
-	for _, u := range page.Reports {
+	r.each(ctx, page.Reports, func(u *control.Unexplained) {
 		if _, addr := r.shownBy(u); o.Up == 0 || shards.OfAddr(addr) == o.shard.Number() {
 			r.addSeed(o, u)
 		}
-	}
+	})
 	if o.held = more; o.held { // what there is of the page is searched, and the pass stays before it
 		return nil
 	}
@@ -181,7 +223,6 @@ func (r *round) looksForeign(u *control.Unexplained) bool {
 	if r.isNoise == nil {
 		r.isNoise = r.Pool.NoiseTest()
 	}
-	defer r.workedSince(r.Process.Now())
 	layout, _ := r.shownBy(u)
 	return r.isNoise(u.Report, layout) && len(r.sendersOf(u)) == 0
 }
@@ -202,7 +243,8 @@ func (r *round) join(ctx context.Context) ([]unexplained.Group, error) {
 	if len(seeds) == 0 {
 		return nil, nil
 	}
-	join := unexplained.NewJoin(r.Format, seeds)
+	var join *unexplained.Join
+	r.work(ctx, func(turn *sparetime.Turn) { join = unexplained.NewJoin(r.Format, seeds, func() { turn.Yield(ctx) }) })
 	if err := r.inAllShards(ctx, &control.UnexplainedQuery{Bands: unexplained.SiblingsOf(seeds, 0).Bands, Within: recent}, join.Add); err != nil {
 		return nil, err
 	}
@@ -219,38 +261,54 @@ func (r *round) join(ctx context.Context) ([]unexplained.Group, error) {
 	for _, u := range r.keyed {
 		alone[u] = true
 	}
-	return slices.DeleteFunc(r.sift(ctx, join.Groups()), func(g unexplained.Group) bool {
-		return !slices.ContainsFunc(g, func(u *control.Unexplained) bool { return alone[u] || !r.looksForeign(u) })
-	}), ctx.Err()
+	var groups []unexplained.Group
+	r.work(ctx, func(turn *sparetime.Turn) {
+		groups = slices.DeleteFunc(join.Groups(), func(g unexplained.Group) bool {
+			return !turn.Yield(ctx) || !slices.ContainsFunc(g, func(u *control.Unexplained) bool { return alone[u] || !r.looksForeign(u) })
+		})
+	})
+	return r.sift(ctx, groups), ctx.Err()
 }
 
-// inAllShards visits what a query finds in each, sealed or not.
-func (r *round) inAllShards(ctx context.Context, q *control.UnexplainedQuery, visit func(*control.Unexplained)) error {
-	within := q.Within
-	for _, shard := range r.Router.Map().All() {
-		q.Shard, q.To, q.Within = uint32(shard), passes.End, within
-		for last := false; !last; {
-			page, _, err := r.page(ctx, q)
-			if err != nil {
-				return err
-			}
-			for _, u := range page.Reports {
-				visit(u)
-			}
-			q.To, q.Within, last = page.From, q.Within-min(q.Within, page.To-page.From), page.Last
+// each visits some reports in spare time.
+func (r *round) each(ctx context.Context, reports []*control.Unexplained, visit func(*control.Unexplained)) {
+	r.work(ctx, func(turn *sparetime.Turn) {
+		for _, u := range reports {
+			visit(u)
+			turn.Yield(ctx)
 		}
-	}
-	return nil
+	})
 }
 
-// page asks this node's replica first, and the others if that has not all of it. It waits while the node is busy.
+// inAllShards visits what a query finds in each, sealed or not. It asks a few at once, and visits one report at a time.
+func (r *round) inAllShards(ctx context.Context, asked *control.UnexplainedQuery, visit func(*control.Unexplained)) error {
+	shards, visiting := r.Router.Map().All(), loop.NewLock(1)
+	asking, ctx := loop.WithGroup(ctx, r.Process)
+	var next atomic.Int32
+	for range min(max(2, r.Cores), len(shards)) {
+		asking.Try(func() error {
+			for i := int(next.Add(1)); i <= len(shards); i = int(next.Add(1)) {
+				q := &control.UnexplainedQuery{To: passes.End, Within: asked.Within, Wide: asked.Wide, Bands: asked.Bands, Heard: asked.Heard}
+				q.Shard = uint32(shards[(i+int(r.ID)*4)%len(shards)]) // so that the nodes do not all begin with the same
+				for last := false; !last; {
+					page, _, err := r.page(ctx, q)
+					if err != nil {
+						return err
+					}
+					loop.Await(r.Process, visiting)
+					r.each(ctx, page.Reports, visit)
+					visiting.Release()
+					q.To, q.Within, last = page.From, q.Within-min(q.Within, page.To-page.From), page.Last
+				}
+			}
+			return nil
+		})
+	}
+	return asking.Wait()
+}
+
+// page asks this node's replica first, and the others if that has not all of it.
 func (r *round) page(ctx context.Context, q *control.UnexplainedQuery) (_ *control.UnexplainedPage, more bool, _ error) {
-	for !r.hasTime() {
-		if !loop.Sleep(ctx, r.Process, lookEvery) {
-			return nil, false, ctx.Err()
-		}
-	}
-	defer r.workedSince(r.Process.Now())
 	var placed []uint32
 	if placements := r.Layout.Get().Shards; int(q.Shard) < len(placements) { // an accepted loss may have taken its split back
 		placed = placements[q.Shard].GetNodes()

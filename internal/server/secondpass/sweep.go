@@ -16,26 +16,18 @@ import (
 	"fernmoor.example/reweave/internal/core/unexplained"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/hosted"
+	"fernmoor.example/reweave/internal/sparetime"
 )
 
 // A copy whose address is damaged may lie in any shard, and nothing but its repair ties it to new keys. So a pass for
 // keys does not move on until every shard's log says that it owes them a sweep. A sweep reads all of its own shard's
 // unexplained reports, once for all the keys that have come since the last began.
 
-// longestWait between two sweeps leaves them most of a day's history.
-const longestWait = 4 * time.Hour
-
 // notedPerSecond bounds the addresses that a node has the shards store, at 4 bytes each. Every shard stores the whole
 // list. All at once, that would put a slow disk seconds behind, and an election that needs that disk would wait as long.
 const notedPerSecond = 1 << 16
 
 var errNotStored = errors.New("a shard has not stored that it owes a sweep")
-
-// putOffSweeps keeps them to a tenth of the time where keys come all day. One that has begun goes on.
-func (w *Worker) putOffSweeps(worked time.Duration) {
-	now := w.Process.Now()
-	w.sweepAt = min(max(w.sweepAt, now)+restFactor*worked, now+longestWait)
-}
 
 // isNews reports whether a pass is for keys that the other shards may not have heard of.
 func (o *owed) isNews() bool { return o.Cause == passes.NewKeys && o.Advances == 0 }
@@ -49,7 +41,8 @@ func (r *round) callForSweeps(ctx context.Context) error {
 			addrs, forAll = appendAddrs(addrs, o.Addrs), forAll || o.ForAll
 		}
 	}
-	if forAll || len(addrs) > passes.MostAddrs {
+	// Keys fall evenly on all shards, so the other nodes' lists are as long, and a shard would forget them all for being too many.
+	if forAll || len(addrs)*len(r.Router.InReach()) > passes.MostAddrs {
 		addrs = nil
 	} else if len(addrs) == 0 { // a split has given them to the other child
 		return nil
@@ -111,7 +104,7 @@ func (w *Worker) oweSweeps(ctx context.Context, request *control.SearchAgainRequ
 		}
 		if stored {
 			notes = notes[1:]
-		} else if w.Process.Now() > until || !loop.Sleep(ctx, w.Process, offerEvery) {
+		} else if w.Process.Now() > until || !loop.Sleep(ctx, w.Process, offerAgain) {
 			return errNotStored
 		}
 	}
@@ -119,13 +112,11 @@ func (w *Worker) oweSweeps(ctx context.Context, request *control.SearchAgainRequ
 }
 
 // sift leaves out the groups that only a sweep has come across, and that nothing ties to its
-// keys. Their candidates would just fail again. It works for half of the time, as a scan does.
+// keys. Their candidates would just fail again. It works on all cores.
 func (r *round) sift(ctx context.Context, groups []unexplained.Group) []unexplained.Group {
-	const slice = 2 * time.Millisecond
 	if len(r.swept) == 0 {
 		return groups
 	}
-	defer r.workedSince(r.Process.Now())
 	var addrs []frame.NwkAddr
 	for _, o := range r.owed {
 		if o.Cause == passes.Sweep {
@@ -136,21 +127,29 @@ func (r *round) sift(ctx context.Context, groups []unexplained.Group) []unexplai
 	for _, u := range slices.Concat(r.newest, r.keyed, r.late) {
 		wanted[string(u.Report)] = true
 	}
-	suspects, rebuiltAt, began := unexplained.NewSuspects(addrs), r.Pool.AddressTest(), r.Process.Now()
-	return slices.DeleteFunc(groups, func(g unexplained.Group) bool {
-		if r.Process.Now()-began >= slice {
-			for loop.Sleep(ctx, r.Process, slice) && !r.hasTime() {
-				loop.Sleep(ctx, r.Process, lookEvery)
-			}
-			began = r.Process.Now()
-		}
+	suspects := unexplained.NewSuspects(addrs)
+	mayBeKeys := func(g unexplained.Group, rebuiltAt func([]record.Report, func(frame.NwkAddr) bool) bool) bool {
 		var copies []record.Report
 		for _, u := range g {
 			if _, shown := r.shownBy(u); wanted[string(u.Report)] || suspects.HasLike(shown) || slices.ContainsFunc(r.sendersOf(u), suspects.Has) {
-				return false
+				return true
 			}
 			copies = append(copies, u.Report)
 		}
-		return ctx.Err() != nil || !rebuiltAt(copies, suspects.Has)
-	})
+		return rebuiltAt(copies, suspects.Has)
+	}
+	sifting, cores := loop.NewGroup(r.Process), max(1, r.Cores)
+	for first := range cores {
+		sifting.Go(func() {
+			r.work(ctx, func(turn *sparetime.Turn) {
+				for i, rebuiltAt := first, r.Pool.AddressTest(); i < len(groups) && turn.Yield(ctx); i += cores {
+					if !mayBeKeys(groups[i], rebuiltAt) {
+						groups[i] = nil
+					}
+				}
+			})
+		})
+	}
+	_ = sifting.Wait() // none of them fails
+	return slices.DeleteFunc(groups, func(g unexplained.Group) bool { return g == nil })
 }

@@ -3,6 +3,8 @@
 // It works in rounds. A round reads some reports for each pass, looks for their siblings in all shards, and gives
 // the copies of each transmission to the search together. Only when the search has had its time does it move the
 // passes on, in their shards' logs. So a round that fails changes nothing, and one that is repeated costs only time.
+//
+// The next round reads on while that time passes. All the work is done in the node's spare time.
 package secondpass
 
 import (
@@ -20,12 +22,12 @@ import (
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/passes"
-	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/hosted"
 	"fernmoor.example/reweave/internal/server/layout"
 	"fernmoor.example/reweave/internal/server/peers"
 	"fernmoor.example/reweave/internal/server/routing"
+	"fernmoor.example/reweave/internal/sparetime"
 )
 
 // Node is the parts of a node that a Worker uses.
@@ -45,9 +47,10 @@ type Node struct {
 	// Lengths returns the reading lengths in use.
 	Lengths func() frame.Lengths
 	// Searchers is how many workers the search usually has.
-	Searchers int
-	// Decision says how hard the node is driven.
-	Decision func() admit.Decision
+	Searchers, Cores int
+	// Level says how hard the node is driven.
+	Level func() admit.Level
+	Spare *sparetime.Budget
 	// Dropped rises whenever the search may have lost some work of a second pass.
 	Dropped func() uint64
 }
@@ -55,36 +58,86 @@ type Node struct {
 // Worker is one node's.
 type Worker struct {
 	Node
-	start    uint64         // tells this start of the node from others
-	turn     int            // counts the passes that have been read, so that each comes first in some round
-	sweepAt  time.Duration  // no sweep begins before this
-	ledBy    map[int]uint32 // by group, as of the last survey. Only rounds use it
-	reach    atomic.Int64   // a time.Duration
-	searched atomic.Uint64
+	start        uint64 // tells this start of the node from others
+	turn         int    // counts the passes that have been read, so that each comes first in some round
+	keys, sweeps thrift
+	bookings     bookings
+	reach        atomic.Int64 // a time.Duration
+	searched     atomic.Uint64
 }
 
-const lookEvery = time.Second
+const (
+	lookEvery = 500 * time.Millisecond
+	// Up to mostRounds are under way. After one that has failed the next waits for lookEvery, and twice as long each time, up to longestRetry.
+	mostRounds, longestRetry = 3, 8 * time.Second
+)
 
 // New returns one, whose Run and MeasureReach its caller must start.
 func New(node Node) *Worker { return &Worker{Node: node, start: node.Process.Uint64()} }
 
 // Run works until ctx ends.
 func (w *Worker) Run(ctx context.Context) {
-	var rests rests
-	for rest := lookEvery; loop.Sleep(ctx, w.Process, rest); {
-		rest = lookEvery
-		r := &round{Worker: w, began: w.Process.Now()}
-		if r.owed = w.gather(ctx); len(r.owed) == 0 {
+	settling := loop.NewGroup(w.Process)
+	defer settling.Wait() //nolint:errcheck // each round keeps its own error
+	var open []*round     // oldest first
+	for pause, retry := lookEvery, lookEvery; loop.Sleep(ctx, w.Process, pause); {
+		pause = lookEvery
+		for len(open) > 0 && loop.Try(open[0].ended) {
+			if err := open[0].err; err != nil {
+				w.Logger.Debug("a second pass waits", "error", err)
+				pause, retry = retry, min(2*retry, longestRetry)
+			} else {
+				retry = lookEvery
+			}
+			open = open[1:]
+		}
+		if pause > lookEvery || len(open) == mostRounds {
 			continue
 		}
-		err := r.run(ctx)
-		if err != nil {
-			w.Logger.Debug("a second pass waits", "error", err)
+		r := &round{Worker: w, began: w.Process.Now(), ended: make(chan struct{})}
+		if r.owed = w.goOn(w.ready(ctx), open); len(r.owed) == 0 {
+			continue
 		}
-		if slices.ContainsFunc(r.owed, func(o *owed) bool { return o.Cause == passes.Sweep }) {
-			w.putOffSweeps(r.worked)
+		spent := w.Spare.Spent(admit.SecondPass)
+		r.err = r.begin(ctx)
+		w.payFor(r, w.Spare.Spent(admit.SecondPass)-spent)
+		w.Logger.Debug("a round of second passes", "passes", len(r.owed), "reports", r.seeds, "groups", len(r.groups), "took", w.Process.Now()-r.began)
+		if r.err == nil && slices.ContainsFunc(r.owed, (*owed).hasMore) {
+			pause = 0
 		}
-		rest += rests.after(r, err)
+		open = append(open, r)
+		settling.Go(func() {
+			defer close(r.ended)
+			if r.err == nil {
+				r.err = r.settle(ctx)
+			}
+		})
+	}
+}
+
+// goOn leaves out the passes that the open rounds have read as far as they can, and has the others go on from where those stopped.
+func (w *Worker) goOn(ready []*owed, open []*round) []*owed {
+	return slices.DeleteFunc(ready, func(o *owed) bool {
+		for _, r := range slices.Backward(open) {
+			if i := slices.IndexFunc(r.owed, func(earlier *owed) bool { return earlier.term == o.term && earlier.ID == o.ID }); i >= 0 {
+				o.Pass, o.after = r.owed[i].Pass, r
+				o.Advances++
+				return !r.read || !r.owed[i].hasMore()
+			}
+		}
+		return o.Cause == passes.NewKeys && o.Advances == 0 && !w.keys.allows(w.Process.Now())
+	})
+}
+
+// payFor charges a round's work to the keys that it served.
+func (w *Worker) payFor(r *round, worked time.Duration) {
+	has := func(cause passes.Cause) bool {
+		return slices.ContainsFunc(r.owed, func(o *owed) bool { return o.Cause == cause })
+	}
+	if has(passes.Sweep) {
+		w.sweeps.spend(w.Process.Now(), worked, longestForSweeps)
+	} else if has(passes.NewKeys) {
+		w.keys.spend(w.Process.Now(), worked, longestForKeys)
 	}
 }
 
@@ -98,16 +151,11 @@ type owed struct {
 	moved, done bool
 	// held says that it has come to a page which only an absent replica may have whole.
 	held bool
+	// after is the round from whose place in memory it goes on, if any. That must move it on first.
+	after *round
 }
 
-// gather gives the passes that have only just begun the time to become ready, or they would wait out a round and its rest.
-func (w *Worker) gather(ctx context.Context) []*owed {
-	all := w.ready(ctx)
-	for waited := lookEvery; waited <= timing.HoldAtMost && len(all) > 0 && len(all) < w.countOwed() && loop.Sleep(ctx, w.Process, lookEvery); waited += lookEvery {
-		all = w.ready(ctx)
-	}
-	return all
-}
+func (o *owed) hasMore() bool { return !o.done && !o.held }
 
 func (w *Worker) countOwed() (count int) {
 	for _, s := range w.Replicas.Live() {
@@ -116,14 +164,14 @@ func (w *Worker) countOwed() (count int) {
 	return count
 }
 
-// ready returns the passes of the shards that this node leads, unless it is busy with live reports or some shard is shut.
+// ready returns the passes of the shards that this node leads, unless its search is pressed or some shard is shut.
 func (w *Worker) ready(ctx context.Context) (all []*owed) {
 	if w.Router.AnyShut() {
 		return nil
 	}
-	sweep := w.Process.Now() >= w.sweepAt
+	sweep := w.sweeps.allows(w.Process.Now())
 	for _, s := range w.Replicas.Live() {
-		if s.SecondPass.Owed() == 0 || !w.hasTime() {
+		if s.SecondPass.Owed() == 0 || !s.SecondPass.Settled() || !w.searchKeepsUp() {
 			continue
 		}
 		reach := time.Duration(w.reach.Load())
@@ -152,13 +200,6 @@ func (w *Worker) ready(ctx context.Context) (all []*owed) {
 	}
 	first := w.turn % len(all)
 	return slices.Concat(all[first:], all[:first])
-}
-
-// hasTime reports whether neither live reports nor their searches wait for the node's cores.
-func (w *Worker) hasTime() bool {
-	const searchKeepsUp = 50 * time.Millisecond
-	d := w.Decision()
-	return d.Level < admit.Defer && !d.ShortOfCPU && w.Pool.Wait() < searchKeepsUp
 }
 
 // MeasureReach does so until ctx ends.

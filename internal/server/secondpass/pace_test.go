@@ -1,0 +1,37 @@
+package secondpass
+
+import (
+	"testing"
+	"time"
+)
+
+func TestTheSearchIsGivenReportsAtItsOwnPace(t *testing.T) {
+	const workers, atOnce, lasts = 2, 64, 30 * time.Second
+	for _, cost := range []time.Duration{200 * time.Microsecond, 2 * time.Millisecond} {
+		var b bookings
+		var now, searched time.Duration
+		for now < lasts {
+			wait, _, _ := b.book(now, searched, atOnce, workers, time.Second)
+			now, searched = now+wait, searched+atOnce*cost
+		}
+		if used := searched.Seconds() / now.Seconds() / workers; used < 0.8*searchShare || used > 1.2*searchShare {
+			t.Errorf("at %v a report, the search worked for %.2f of its time", cost, used)
+		}
+	}
+}
+
+func TestKeysThatComeAllDayTakeATenthOfItAndABurstDoesNotWait(t *testing.T) {
+	var keys thrift
+	var worked time.Duration
+	for now := time.Second; now <= 24*time.Hour; now += time.Second {
+		if keys.allows(now) {
+			keys.spend(now, time.Second, longestForKeys)
+			worked += time.Second
+		} else if now < 30*time.Second {
+			t.Fatalf("it waits after %v", now)
+		}
+	}
+	if share := worked.Hours() / 24; share < 0.099 || share > 0.101 {
+		t.Errorf("they took %.3f of the day", share)
+	}
+}
