@@ -15,6 +15,7 @@
     | {no_clean_copy: (map(.no_clean_copy) | add), recovered: (map(.recovered) | add)} | .recovered_share = .recovered / .no_clean_copy)}) | add)
 | .offered_per_s = over_time(.offered_per_s)
 | .acked_per_s = over_time(.acked_per_s)
+| .ack_p99_ms_by_interval = ($shares | map(.timeline // [] | map(.ack_p99_ms)) | transpose | map(max | round))
 | .shares = ($shares | length)
 | .recovered_share = .recovered / ([.no_clean_copy, 1] | max)
 | .cpu_us_per_report = 1e6 * .server_cpu_s / ([.acked, 1] | max)

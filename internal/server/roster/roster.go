@@ -217,7 +217,8 @@ func (r *Roster) merge(node *api.NodeStatus) {
 
 // Describe adds what is remembered to a status with detail, whose Credentials must be set. It leaves
 // out those that another node speaks for, so that the cluster's status does not list everyone once for each node.
-// That node may have failed since, so a backup asks for the whole.
+// That node may have failed since, so a backup asks for the whole. The holders are in no order: sorting tens of thousands
+// under the lock would hold up every other status, and so the metrics.
 func (r *Roster) Describe(status *api.NodeStatus, whole bool, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -236,7 +237,6 @@ func (r *Roster) Describe(status *api.NodeStatus, whole bool, now time.Time) {
 	r.mergeStep(status.Credentials.OwnStep)
 	status.Credentials.NewestStep = r.newestStep
 	status.Credentials.Holders = r.holders.list(now, func(h *holder) bool { return whole || h.connections > 0 || !h.elsewhere })
-	sortHolders(status.Credentials.Holders)
 }
 
 // isOccasional is false for a station, which is connected whenever it runs.

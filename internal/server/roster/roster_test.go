@@ -9,6 +9,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/ops/health"
+	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/store/protofile"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
@@ -27,6 +28,7 @@ func open(t *testing.T, dir string) *Roster {
 func described(r *Roster) *api.NodeStatus {
 	s := &api.NodeStatus{Credentials: new(api.Credentials)}
 	r.Describe(s, false, now)
+	sortHolders(s.Credentials.Holders)
 	return s
 }
 
@@ -170,5 +172,15 @@ func TestOnlyItsOwnRenewalReplacesACredential(t *testing.T) {
 	node.Credentials.OwnStep = 1
 	if behind := health.Behind(&api.ClusterStatus{Nodes: []*api.NodeStatus{node}}, 1); len(behind) != 1 || !behind[0].LastSeen.Equal(now.Add(-9*time.Minute)) {
 		t.Errorf("behind are %v", behind)
+	}
+}
+
+func BenchmarkDescribe18000AbsentHolders(b *testing.B) {
+	r := empty()
+	for i := range uint64(18_000) {
+		r.mergeHolder(&api.Holder{Identity: pki.StationIdentity(i).String(), Serial: "aa"})
+	}
+	for b.Loop() {
+		r.Describe(&api.NodeStatus{Credentials: new(api.Credentials)}, false, now)
 	}
 }
