@@ -21,13 +21,17 @@ const (
 
 // deferRefused keeps the backlog of a shard that is waiting from taking every place. It needs mu.
 func (o *outbox) deferRefused(now time.Time) {
+	if !o.anyRefused {
+		return
+	}
 	patience := yieldAfter
 	if len(o.loaded) > 0 && o.loaded[0].WasDeferred() {
 		patience = rotateAfter
 	}
 	crowded := len(o.loaded) > 0 && len(o.backlog) > maxBacklog-unpacedPerTick
+	o.anyRefused = false
 	for id, p := range o.backlog {
-		switch {
+		switch o.anyRefused = o.anyRefused || p.refused; {
 		case !p.refused:
 		case p.refusedSince.IsZero():
 			p.refusedSince = now

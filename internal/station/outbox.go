@@ -98,6 +98,7 @@ type outbox struct {
 	finished  []*pending // to be settled if answered, or else parked
 	// unanswered is set from when a report waits too long until any is answered. A spool that has failed is empty too, and that clears no backlog.
 	unanswered bool
+	anyRefused bool // perhaps, of backlog
 
 	tidying, stepping beat
 	loadedAt          time.Time // when the spool was last asked for backlog
@@ -286,7 +287,7 @@ func (o *outbox) answered(ids []uint64, answer Answer) {
 		case !ok: // it was withdrawn just now
 			continue
 		case answer == Refused:
-			p.refused, o.sinceLoad.refused = true, true
+			p.refused, o.anyRefused, o.sinceLoad.refused = true, true, true
 			continue
 		case answer == Acked:
 			o.counts.acked.Add(1)

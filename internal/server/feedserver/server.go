@@ -14,7 +14,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/cold"
 	"fernmoor.example/reweave/internal/core/shard/erased"
@@ -35,7 +34,7 @@ type Config struct {
 	Topology func() *api.Topology
 	// Cores is how many the node has.
 	Cores int
-	// Spare paces the streams that are far behind. It defaults to that of a calm node.
+	// Spare, if set, paces the streams that are far behind.
 	Spare *sparetime.Budget
 	// HangUp closes the connection that a call came on. By default it does nothing.
 	HangUp func(call context.Context)
@@ -97,9 +96,6 @@ func New(cfg Config) *Server {
 	}
 	if cfg.CheckShard == nil {
 		cfg.CheckShard = func(context.Context, uint32) error { return nil }
-	}
-	if cfg.Spare == nil {
-		cfg.Spare = sparetime.New(cfg.Process, new(admit.Spare), cfg.Cores)
 	}
 	s := &Server{cfg: cfg, catchingUp: loop.NewLock(max(1, cfg.Cores)), sending: budget{limit: sendingBytes}, windows: budget{limit: windowBytes}}
 	s.earlier.seen = map[string]earlierReader{}

@@ -18,7 +18,7 @@ const farBehind = 1 << 15
 func (f *follower) fillInTurn(ctx context.Context, b *batch, size int, limit uint64, due bool) error {
 	s, far := f.server, f.feed.End() > f.offset+farBehind
 	switch {
-	case far && f.offset < limit && !f.replay: // a replay has no heartbeats
+	case far && s.cfg.Spare != nil && f.offset < limit && !f.replay: // a replay has no heartbeats
 		patience := timing.FeedHeartbeat / 2
 		if due {
 			patience = timing.FeedHeartbeat / 20
