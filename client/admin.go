@@ -20,6 +20,9 @@ import (
 // metersPerCall keeps a call near 1 MB, so that it holds up no shard's log for long.
 const metersPerCall = 20_000
 
+// callsPerNode are in flight at once. Each waits for all shards four times, and the others keep the cores busy meanwhile.
+const callsPerNode = 4
+
 // bytesPerCall keeps meters with long types and ids within the size that a node takes.
 const bytesPerCall = 3 << 20
 
@@ -128,7 +131,7 @@ func (c *Client) LoadMeters(ctx context.Context, meters iter.Seq[*api.Meter], pr
 			if err != nil {
 				return total, err
 			}
-			calls.SetLimit(2 * len(topology.Addresses(t)))
+			calls.SetLimit(callsPerNode * len(topology.Addresses(t)))
 			sized = true
 		}
 		if callCtx.Err() != nil {

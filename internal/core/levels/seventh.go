@@ -16,7 +16,7 @@ const (
 	MeterTags Rule = Seventh
 	// MarkedLateCopies marks the verdict of a clean copy that takes a rescue back.
 	MarkedLateCopies Rule = Seventh
-	// ShortImports packs the lists in an import's commands, and lets it pass over the meters that have only one session.
+	// ShortImports packs the lists in an import's commands, lets it pass over the meters that have only one session, and compresses new rows.
 	ShortImports Rule = Seventh
 	// EarlyFrames reads version 3 of the frame, and lets a meter be registered with it.
 	EarlyFrames Rule = Seventh

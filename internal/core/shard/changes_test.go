@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"flag"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/store/tablefile"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
@@ -189,5 +191,21 @@ func TestTheGoldenChangesLoad(t *testing.T) {
 	r.must(want.Read(bytes.NewReader(read("whole"))))
 	if got.sessions.Live() != 302 || !bytes.Equal(imageBytes(t, got), imageBytes(t, want)) {
 		t.Fatal("the checkpoint does not give the state that was saved")
+	}
+}
+
+func TestTheCheckpointsOfAnImportWriteLittleMoreThanItsKeys(t *testing.T) {
+	const calls = 100 // past the last change in the width of a table, which takes a whole copy
+	r, tables := newRig(t), tablefile.New(vfs.System, t.TempDir())
+	var before int64
+	for i, command := range importCommands(calls + 10) {
+		r.leader.Execute(leader.Nobody, command)
+		if r.commit(); i >= 2*calls-1 {
+			r.save(tables)
+			before = cmp.Or(before, tables.Bytes())
+		}
+	}
+	if each := (tables.Bytes() - before) / (10 * importedInCall); each < 32 || each > 72 {
+		t.Errorf("the table file has grown by %d bytes for each meter", each)
 	}
 }

@@ -70,6 +70,9 @@ func (im *Image) Write(w io.Writer) error {
 // Save brings a table file up to date, and writes a checkpoint that refers to it.
 // All of a State's images go to one table file, the one that it was loaded from if any.
 func (im *Image) Save(w io.Writer, to table.File) error {
+	if im.level.Has(levels.ShortImports) {
+		im.tables.Compress()
+	}
 	mark, err := im.tables.Save(to, func(file io.Writer) io.Writer { return beside{file, w} })
 	if err != nil {
 		return err

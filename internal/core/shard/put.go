@@ -65,6 +65,9 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 	}()
 	for i, m := range put.Meters {
 		table.WarmAhead(l.sessions.Table(), put.Meters, i, func(m *api.Meter) uint64 { return uint64(m.DevAddr) })
+		if putNewcomer(l, put, i, archived, room) {
+			continue
+		}
 		p := meterOf(l, put, i, archived)
 		if p.mended {
 			mended = append(mended, p.row)
@@ -142,18 +145,11 @@ func (l *lifecycle) putOne(p *putMeter, room sessions.Correction, result *contro
 	if !ok {
 		return false
 	}
-	// Only a handover closes a new session's lower counters, whose frames stations may still hold.
-	r, handedOver := p.row, p.isNew() && m.Handover
-	if !p.stored {
-		var next uint32 // one that is not new goes on from its past, as the same meter would
-		if handedOver {
-			next = m.NextFcnt
-		}
-		if r = (sessionRows{l.parts}).add(p.Origin, next); p.isNew() && !handedOver {
-			l.accounts.Ledgers.SetHorizon(r, m.NextFcnt)
-		} else if handedOver {
-			counters.NoteHandover(l.counters, r)
-		}
+	r := p.row
+	if p.isNew() {
+		r = addNew(l, p.Origin, m)
+	} else if !p.stored { // it goes on from its past, as the same meter would
+		r = sessionRows{l.parts}.add(p.Origin, 0)
 	}
 	corrections{l}.repeatHandover(p)
 	change := keyChangeBy(l, r, p)
@@ -203,10 +199,28 @@ func (l *lifecycle) putOne(p *putMeter, room sessions.Correction, result *contro
 	if len(p.liveOthers) > 0 {
 		l.sessions.NoteTwin(r)
 	}
-	if handedOver && l.kept.Counts().Waiting > 0 {
-		l.counters.OpenToKept(r, l.kept.End(), l.clock+kept.AtMost)
+	if p.isNew() && m.Handover {
+		openHandoverToKept(l, r)
 	}
 	return true
+}
+
+// addNew is for an address and key that the cluster has never had. Only a handover closes their lower counters, whose frames stations may still hold.
+func addNew(l *lifecycle, o record.Origin, m *api.Meter) table.Row {
+	if m.Handover {
+		r := sessionRows{l.parts}.add(o, m.NextFcnt)
+		counters.NoteHandover(l.counters, r)
+		return r
+	}
+	r := sessionRows{l.parts}.add(o, 0)
+	l.accounts.Ledgers.SetHorizon(r, m.NextFcnt)
+	return r
+}
+
+func openHandoverToKept(l *lifecycle, r table.Row) {
+	if l.kept.Counts().Waiting > 0 {
+		l.counters.OpenToKept(r, l.kept.End(), l.clock+kept.AtMost)
+	}
 }
 
 // joinPast closes, in a session that is about to start, every counter that its address and key have used.

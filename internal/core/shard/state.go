@@ -156,7 +156,9 @@ func (s *State) SetArrivals(a *arrivals.Table) { s.delivery.arrivals = a }
 func (s *State) ShrinkToFit() {
 	s.bookmarks.Expire(s.clock)
 	s.teaching.flush()
-	for _, t := range s.tables() {
+	tables := s.tables()
+	for _, t := range tables {
 		t.ShrinkToFit()
 	}
+	tables.ShrinkAnIndex()
 }

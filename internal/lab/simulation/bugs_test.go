@@ -22,8 +22,8 @@ var bugs = []bug{
 	{"the window forgets deliveries over 64 counters back", randomRun, []edit{{"core/shard/counters/window.go", "hi<<by|lo>>(64-by)", "hi<<by"}}},
 	{"a late frame closes the rest of its outage", randomRun, []edit{{"core/shard/counters/gaps.go", "g.open(run{first, before.end()})", "g.open(run{first, g.end()})"}}},
 	{"frames that wait for keys are trimmed", randomRun, []edit{{"server/hosted/upkeep.go", "Load().kept.First,", "Load().kept.End,"}}},
-	{"an import skips the frames that were kept before its counter", singleMix + "late-keys", []edit{{"core/shard/put.go", "if handedOver && l.kept", "if false && l.kept"}}},
-	{"a first import closes the counters that stations hold", singleMix + "late-keys", []edit{{"core/shard/put.go", "p.isNew() && m.Handover", "p.isNew()"}}},
+	{"an import skips the frames that were kept before its counter", singleMix + "late-keys", []edit{{"core/shard/put.go", "if l.kept.Counts().Waiting > 0 {", "if false {"}}},
+	{"a first import closes the counters that stations hold", singleMix + "late-keys", []edit{{"core/shard/put.go", "if m.Handover {\n\t\tr :=", "if true {\n\t\tr :="}}},
 	{"a replaced session's grace counts from the shard's beginning", singleMix + "days", []edit{{"core/shard/sessions/store.go", "clock + Grace})\n\t\tdelete(", "Grace})\n\t\tdelete("}}},
 	{"a subscription sends before it commits", singleMix + "holders", []edit{{"server/feedserver/subscribe.go", "f.pump(ctx, granted.Load,", "f.pump(ctx, f.feed.End,"}}},
 	{"a segment goes once its first block is confirmed", randomRun, []edit{

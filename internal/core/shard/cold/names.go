@@ -103,6 +103,11 @@ func (rs records) Keys(addr frame.DevAddr) (all []*control.ColdKeys) {
 	return all
 }
 
+// HoldsAnyAt is false if memory has nothing about an address.
+func (v *View) HoldsAnyAt(addr uint32) bool {
+	return v.MayHave(frame.DevAddr(addr)) && len(v.records[addr]) > 0
+}
+
 // KeysOf returns one of those, or nil.
 func (rs records) KeysOf(ref *control.SessionRef) *control.ColdKeys {
 	for _, keys := range rs.Keys(frame.DevAddr(ref.GetDevAddr())) {

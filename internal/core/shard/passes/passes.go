@@ -137,7 +137,10 @@ func (q *Queue) NoteDropped(addr frame.DevAddr, clock time.Duration) {
 // NoteKeys says that a session may now verify frames that it did not.
 func (q *Queue) NoteKeys(addr frame.NwkAddr) {
 	p := &q.open[NewKeys]
-	p.reopen(NewKeys, append(p.Addrs, addr))
+	if !p.ForAll {
+		p.Addrs = append(p.Addrs, addr)
+	}
+	p.reopen(NewKeys, p.Addrs)
 }
 
 // NoteSweep says so of sessions in any shard. No addresses stand for all. It may be told of the same ones again.

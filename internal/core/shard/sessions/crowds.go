@@ -1,8 +1,10 @@
 package sessions
 
 import (
+	"bytes"
 	"slices"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
@@ -39,4 +41,15 @@ func MostCrowded(s *Store, rows []table.Row) (addr frame.DevAddr, meters int) {
 		}
 	}
 	return addr, meters
+}
+
+// IsStranger reports whether an address has fewer than so many sessions, all live, and none with a meter's EUI or network key.
+func IsStranger(s *Store, m *api.Meter, most int) bool {
+	for r := range s.Find(frame.DevAddr(m.DevAddr)) {
+		other := s.At(r)
+		if most--; !other.Live() || other.EUI() == m.DevEui || bytes.Equal(other.NwkSKey(), m.NwkSKey) {
+			return false
+		}
+	}
+	return most > 0
 }

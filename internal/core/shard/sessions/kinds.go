@@ -75,13 +75,18 @@ func listed(formats ...otherFormat) (all []*api.UplinkFormat) {
 type kinds struct {
 	byNumber []kind
 	numbers  map[kind]uint16
+	last     uint16 // the one that was asked for last, which spares an import the map
 }
 
-func newKinds() kinds { return kinds{[]kind{{}}, map[kind]uint16{{}: 0}} }
+func newKinds() kinds { return kinds{byNumber: []kind{{}}, numbers: map[kind]uint16{{}: 0}} }
 
 // number returns a kind's number, or false if it has none and there are so many already.
 func (ks *kinds) number(k kind, most int) (uint16, bool) {
+	if int(ks.last) < len(ks.byNumber) && ks.byNumber[ks.last] == k && k != (kind{}) { // which a free number has too
+		return ks.last, true
+	}
 	if n, known := ks.numbers[k]; known || len(ks.numbers) >= most {
+		ks.last = n
 		return n, known
 	}
 	n := 1 + slices.Index(ks.byNumber[1:], kind{})

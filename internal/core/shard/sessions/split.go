@@ -35,7 +35,7 @@ func (s *Store) Split(d table.Division, lower, upper *Store) {
 	table.SplitMap(s.formerKeys, d, lower.formerKeys, upper.formerKeys)
 	s.reimports.split(d, &lower.reimports, &upper.reimports)
 	for _, half := range halves {
-		half.kinds = kinds{slices.Clone(s.kinds.byNumber), maps.Clone(s.kinds.numbers)}
+		half.kinds = kinds{byNumber: slices.Clone(s.kinds.byNumber), numbers: maps.Clone(s.kinds.numbers)}
 	}
 	d.Do(lower.Loaded, upper.Loaded)
 	s.expiries, s.kinds = nil, newKinds()

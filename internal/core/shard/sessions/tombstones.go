@@ -117,6 +117,9 @@ func (ts *Tombstones) Of(m *api.Meter) (Tombstone, table.Row) {
 	return nil, 0
 }
 
+// AnyAt reports whether some address has one.
+func (ts *Tombstones) AnyAt(addr uint32) bool { return table.Has(ts.rows, uint64(addr)) }
+
 // Has reports whether one is of a session.
 func (ts *Tombstones) Has(ref *control.SessionRef) bool {
 	for r := range ts.rows.Find(uint64(ref.DevAddr)) {

@@ -104,7 +104,7 @@ func (u *unsaved) add(later []uint64) {
 type part struct {
 	firstRow int
 	changes  []change
-	// compressed asks for a whole table in half the room, at three times the CPU.
+	// compressed asks for those rows in a half or a third of the room, at up to twice the CPU.
 	compressed bool
 }
 

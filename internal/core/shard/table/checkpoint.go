@@ -68,6 +68,19 @@ func (ts Tables) AddedBytes() (total int64) {
 	return total
 }
 
+// Compress has Save compress new rows too. Most of their bytes are zeros.
+func (ims Images) Compress() {
+	for _, im := range ims {
+		im.compressed = true
+	}
+}
+
+// compresses is false for the rows from one on if they are so few that columns would save little.
+func (im *image) compresses(first int) bool {
+	const fewRows = 512
+	return im.compressed && im.rows-first > fewRows
+}
+
 // Save brings a table file up to date, by a part that has one of its own for each table. Each
 // write goes through wrap's writer.
 func (ims Images) Save(to File, wrap func(io.Writer) io.Writer) (tablefile.Mark, error) {
@@ -78,6 +91,7 @@ func (ims Images) Save(to File, wrap func(io.Writer) io.Writer) (tablefile.Mark,
 	for i, im := range ims {
 		var bytes int64
 		parts[i], bytes = im.unsavedPart()
+		parts[i].compressed = im.compresses(parts[i].firstRow)
 		if !im.stored.short { // or zeros that take no room would let the file outgrow a small disk
 			grown, whole = grown+bytes, whole+int64(im.rows)*int64(im.stored.width)
 		}
@@ -86,9 +100,8 @@ func (ims Images) Save(to File, wrap func(io.Writer) io.Writer) (tablefile.Mark,
 	store := to.Append
 	if !extends || grown > to.Limit(whole) {
 		store = to.Begin
-		compressed := extends || to.Cramped() // a growing fleet's copies are soon replaced, but must fit where the last did
-		for i := range parts {
-			parts[i] = part{compressed: compressed}
+		for i, im := range ims {
+			parts[i] = part{compressed: im.compresses(0) || extends || to.Cramped()} // it must fit where the last did
 		}
 	}
 	mark, err := store(func(file io.Writer) error {
@@ -147,7 +160,7 @@ func (ts Tables) each(do func(*Table) error) error {
 func (ts Tables) reindex() {
 	for _, t := range ts {
 		if t.key != nil {
-			t.reindex()
+			reindex(t)
 		}
 	}
 }

@@ -22,6 +22,8 @@ type image struct {
 	short   *shortView  // in their place
 	packed  *packedView // how rows lie in them. Its scratch needs mu
 	unsaved *unsaved
+	// compressed is as in part.
+	compressed bool
 
 	mu   sync.Mutex
 	kept keptRows

@@ -12,8 +12,31 @@ import (
 // reading visits, and taking a row out of a crowded index visits the rows of all the cells after it.
 func spareCells(rows int) int { return min(3*rows, 8192) }
 
-func (t *Table) reindex() {
-	t.index, t.free = hugepage.Make[uint32](64+t.rows/4*7+spareCells(t.rows)), freeRows{}
+func cellsAtRest(rows int) int { return 64 + rows/4*7 + spareCells(rows) }
+
+// cellsToGrow gives an import a roomy index, or each row would be indexed again three times. ShrinkAnIndex takes that back.
+func cellsToGrow(t *Table) int {
+	const manyRows = 1 << 14
+	if t.rows >= manyRows && t.rows-t.calmRows > t.rows/4 {
+		return max(3*t.rows, cellsAtRest(t.rows))
+	}
+	return cellsAtRest(t.rows)
+}
+
+// ShrinkAnIndex follows each table's ShrinkToFit. It sees to just one, since that reads every row.
+func (ts Tables) ShrinkAnIndex() {
+	for _, t := range ts {
+		if t.rows == t.calmRows && len(t.index) > cellsAtRest(t.rows) {
+			reindex(t)
+			return
+		}
+	}
+}
+
+func reindex(t *Table) { t.reindexInto(cellsAtRest(t.rows)) }
+
+func (t *Table) reindexInto(size int) {
+	t.index, t.free = hugepage.Make[uint32](size), freeRows{}
 	t.rowMask = 1<<bits.Len(uint(len(t.index))) - 1
 	var cells [WarmBatch]int
 	var entries [WarmBatch]uint32

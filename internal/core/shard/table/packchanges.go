@@ -39,6 +39,25 @@ func newChangeColumns(width int) *changeColumns {
 	return p
 }
 
+// add takes the first so many bytes of each stride of data.
+func (p *changeColumns) add(kind int, data []byte, size, stride int) {
+	for at := 0; at < size && len(data) > 0; at += pieceBytes {
+		p.bytes[kind][at/pieceBytes].AddEvery(data[at:], min(pieceBytes, size-at), stride)
+	}
+}
+
+// run returns the memory of some changes, if they are of whole rows that lie side by side, as new ones do. It needs im.mu.
+func (im *image) run(some []change) []byte {
+	first, last := some[0].row(), some[len(some)-1].row()
+	if im.packed != nil || int(last-first)+1 != len(some) || first/chunkRows != last/chunkRows || slices.ContainsFunc(some, func(c change) bool { return c&1 == 1 }) {
+		return nil
+	}
+	if im.kept.count > 0 && slices.Max(im.kept.chains[first/chainRows:last/chainRows+1]) > 0 {
+		return nil
+	}
+	return im.chunks[first/chunkRows][int(first%chunkRows)*im.of.width:][:len(some)*im.of.width]
+}
+
 func (im *image) writePackedChanges(w io.Writer, changes []change) error {
 	const gathered = 256 // the table waits for these
 	if _, err := w.Write(le.AppendUint32(nil, uint32(len(changes)))); err != nil {
@@ -50,22 +69,27 @@ func (im *image) writePackedChanges(w io.Writer, changes []change) error {
 	for batch := range slices.Chunk(changes, changesInBatch) {
 		p.set.Reset()
 		for some := range slices.Chunk(batch, gathered) {
+			for _, c := range some {
+				p.steps.Add(uint64(c - last))
+				last = c
+			}
 			im.mu.Lock()
+			if rows := im.run(some); rows != nil {
+				p.add(0, rows, im.stored.width, im.of.width)
+				im.mu.Unlock()
+				continue
+			}
 			for i := 0; i < len(some) && im.short == nil; i++ {
 				ahead.AddBytes(im.lying(some[i].row()))
 			}
 			ahead.Read()
 			for _, c := range some {
 				flat[c&1] = im.appendChanged(flat[c&1], im.at(c.row()), c)
-				p.steps.Add(uint64(c - last))
-				last = c
 			}
 			im.mu.Unlock()
 			for kind, data := range flat {
 				size := im.stored.storedBytes(change(kind)) - 4
-				for at := 0; at < size && len(data) > 0; at += pieceBytes {
-					p.bytes[kind][at/pieceBytes].AddEvery(data[at:], min(pieceBytes, size-at), size)
-				}
+				p.add(kind, data, size, size)
 				flat[kind] = data[:0]
 			}
 		}

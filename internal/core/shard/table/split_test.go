@@ -45,7 +45,7 @@ func TestASplitKeepsTheOrderOfRowsAndSparesAnImage(t *testing.T) {
 		for side, half := range got {
 			for _, one := range []*Table{half, want[side]} {
 				one.Extend(one.Rows() + 3) // which must be zeros
-				one.reindex()
+				reindex(one)
 			}
 			if err := half.Check(); err != nil || !bytes.Equal(bytesOf(half), bytesOf(want[side])) {
 				t.Errorf("seed %d: side %d has other rows: %v", seed, side, err)

@@ -184,7 +184,7 @@ func (t *Table) Add(data []byte) Row {
 	}
 	copy(t.Edit(r), data)
 	if t.rows*5 > (len(t.index)-spareCells(t.rows))*4 {
-		t.reindex()
+		t.reindexInto(cellsToGrow(t))
 	} else {
 		t.link(r)
 	}
@@ -234,7 +234,7 @@ func (t *Table) Truncate(rows int) {
 	}
 	t.chunks = slices.Clone(t.chunks[:keep])
 	if t.key != nil {
-		t.reindex()
+		reindex(t)
 	}
 }
 

@@ -44,7 +44,7 @@ func TestATableFindsJustItsRowsAndUsesTheLowestFreeOne(t *testing.T) {
 					t.Fatal("the table was not stored")
 				}
 				live = loaded
-				live.reindex()
+				reindex(live)
 			},
 			"": func(t *rapid.T) {
 				found := map[Row]uint64{}
@@ -111,7 +111,7 @@ func TestAnImageIsUnmovedByLaterChanges(t *testing.T) {
 	if err != nil || loaded.readRows(&buf) != nil || loaded.rows != rows {
 		t.Fatalf("%v, %d rows", err, loaded.rows)
 	}
-	loaded.reindex()
+	reindex(loaded)
 	for key := range Row(rows / 2) {
 		found := slices.Collect(loaded.Find(uint64(key)))
 		if !slices.Equal(found, []Row{2 * key, 2*key + 1}) || le.Uint64(loaded.At(2 * key)[8:]) != uint64(2*key+1) {

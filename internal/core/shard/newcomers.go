@@ -1,0 +1,38 @@
+package shard
+
+import (
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/core/verify"
+)
+
+// putNewcomer is the short way for nearly all of a first import: a session that inherits nothing, and of whose
+// address and key the shard has no trace. It takes just those steps of putOne that do anything for such a session,
+// so the state is the same either way. It reports false, and changes nothing that putOne would not, for any other.
+func putNewcomer(l *lifecycle, put *control.Put, i int, archived *sessions.Tombstones, room sessions.Correction) bool {
+	m := put.Meters[i]
+	if put.As != control.Put_AS_USUAL || m.Pending || m.Reopen || i < max(len(put.Silences), len(put.Arrears)) {
+		return false
+	}
+	if !sessions.IsStranger(l.sessions, m, verify.MostAtOneAddress(int(put.OneIn))) || l.cold.HoldsAnyAt(m.DevAddr) || l.tombstones.AnyAt(m.DevAddr) || archived.AnyAt(m.DevAddr) {
+		return false
+	}
+	kind, fits := room.KindFor(l.sessions, nil, m, sessions.Keeps{})
+	if !fits {
+		return false
+	}
+	origin := record.OriginOfMeter(m)
+	r := addNew(l, origin, m)
+	l.lastNew = origin.Session
+	next := l.sessions.At(r).Next()
+	l.start(r, m, kind, false, sessions.Proved{})
+	noteStart(l, l.sessions.At(r), next, besideMeter(put.Resumed, i))
+	if m.GetIntervalS() > 0 {
+		l.accounts.Schedule.Expect(r, l.nowMs, besideMeter(put.Replaces, i))
+	}
+	if m.Handover {
+		openHandoverToKept(l, r)
+	}
+	return true
+}
