@@ -30,6 +30,7 @@ func CheckExternalID(id string) error {
 func TidyExternalID(text string) string {
 	return strings.TrimSpace(strings.Map(func(r rune) rune {
 		switch {
+		case r < utf8.RuneSelf:
 		case r == '\u00a0':
 			return ' '
 		case r == '\u200b', r == '\u2060', r == '\ufeff', unicode.Is(unicode.Bidi_Control, r):

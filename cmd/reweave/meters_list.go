@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -20,6 +21,9 @@ import (
 func checkList(ctx context.Context, admin *client.Client, f *os.File, d meterlist.Defaults) (_ *meterlist.List, again io.Reader, _ error) {
 	context.AfterFunc(ctx, func() { f.Close() }) // Ctrl-C ends the reading
 	first, reread, size := rereadable(f)
+	if size > 256<<20 {
+		debug.SetGCPercent(15) // what is kept of the rows has no pointers, so a collection costs little
+	}
 	check := func(r io.Reader) (*meterlist.List, error) {
 		bar := progressBar("checking", size)
 		list, err := meterlist.Check(io.TeeReader(r, bar), d)

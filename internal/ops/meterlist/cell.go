@@ -38,7 +38,7 @@ func decodeHex(dst []byte, text string) error {
 		_, err := hex.Decode(dst, buffer[:copy(buffer[:], digits)])
 		return err == nil
 	}
-	if fills(text) {
+	if fills(strings.TrimPrefix(text, "0x")) {
 		return nil
 	}
 	// Users guard digits from spreadsheets as ="..." or '..., and PostgreSQL writes \x....

@@ -1,7 +1,6 @@
 package meterlist
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"hash/maphash"
@@ -82,9 +81,9 @@ func (b *bearers) note(r row) {
 
 // rejectSharedIDs must follow the tally, which leaves one row of each meter.
 func (l *List) rejectSharedIDs(all *bearers) {
+	sortEach(all[:], func(a, b bearer) int { return byKeyAndLine(a.id, b.id, a.line, b.line) })
 	for i, bucket := range all {
 		bucket = slices.DeleteFunc(bucket, func(b bearer) bool { return l.skip[int(b.line)] })
-		slices.SortFunc(bucket, func(a, b bearer) int { return cmp.Or(cmp.Compare(a.id, b.id), cmp.Compare(a.line, b.line)) })
 		for j := 1; j < len(bucket); j++ {
 			if a, b := bucket[j-1], bucket[j]; a.id == b.id {
 				l.rejectPair(a.line, b.line, "external id")

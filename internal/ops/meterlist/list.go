@@ -83,8 +83,8 @@ func (l *List) scan(r io.Reader, visit func(row) bool) error {
 	if err != nil {
 		return err
 	}
-	dev := newDevice()
 	if isJSON(text) {
+		dev := newDevice()
 		l.unit = "device"
 		return scanJSON(text, &l.defaults, func(number int, cells []string, err error) bool {
 			if err == nil {
@@ -109,9 +109,7 @@ func (l *List) scan(r io.Reader, visit func(row) bool) error {
 	}
 	l.Kerlink = t.kerlink
 	typedIn := t.typedCells()
-	return t.rows(func(line int, cells []string) bool {
-		return visit(row{dev, line, typedIn(cells), t.parse(cells, &l.defaults, dev)})
-	})
+	return parseAhead(t.rows, func(r *row, cells []string) { r.typed, r.err = typedIn(cells), t.parse(cells, &l.defaults, r.device) }, visit)
 }
 
 // sighting is enough of a row to find the others of the same meter.
@@ -257,6 +255,7 @@ func Check(r io.Reader, d Defaults) (*List, error) {
 	}
 	slices.Sort(l.Lengths)
 	doubtful := sheet.doubtful()
+	sortEach(seen[:], func(a, b sighting) int { return byKeyAndLine(a.eui, b.eui, a.line, b.line) })
 	var good bySender
 	for i := range seen {
 		l.tally(seen[i], doubtful, &good)
@@ -279,14 +278,15 @@ func (l *List) leaveOut(line int, cause error) {
 	}
 }
 
-// tally adds each meter to good once. Where its rows disagree, none can be believed.
+func byKeyAndLine(a, b uint64, lineOfA, lineOfB uint32) int {
+	if a != b {
+		return cmp.Compare(a, b)
+	}
+	return cmp.Compare(lineOfA, lineOfB)
+}
+
+// tally takes sightings in order, and adds each meter to good once. Where its rows disagree, none can be believed.
 func (l *List) tally(seen []sighting, doubtful map[int]error, good *bySender) {
-	slices.SortFunc(seen, func(a, b sighting) int {
-		if a.eui != b.eui {
-			return cmp.Compare(a.eui, b.eui)
-		}
-		return cmp.Compare(a.line, b.line)
-	})
 	for len(seen) > 0 {
 		first, n, rival := seen[0], 1, uint32(0)
 		for ; n < len(seen) && seen[n].eui == first.eui; n++ {

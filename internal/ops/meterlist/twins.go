@@ -1,10 +1,8 @@
 package meterlist
 
 import (
-	"cmp"
 	"fmt"
 	"hash/maphash"
-	"slices"
 
 	"fernmoor.example/reweave/api"
 )
@@ -36,8 +34,8 @@ func (l *List) countAllButTwins(meters *bySender, pending map[uint32]uint64) {
 			meters.add(sighting{sender: sender, line: line}) // with no EUI, since its meter is counted by the other
 		}
 	}
+	sortEach(meters[:], func(a, b sighting) int { return byKeyAndLine(a.sender, b.sender, a.line, b.line) })
 	for _, bucket := range meters {
-		slices.SortFunc(bucket, func(a, b sighting) int { return cmp.Or(cmp.Compare(a.sender, b.sender), cmp.Compare(a.line, b.line)) })
 		for i := 1; i < len(bucket); i++ {
 			if a, b := bucket[i-1], bucket[i]; a.sender == b.sender && a.line != b.line {
 				l.rejectPair(a.line, b.line, "address and network key")
