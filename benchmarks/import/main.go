@@ -33,6 +33,7 @@ type cli struct {
 	Settle       time.Duration `default:"10s" help:"How long to go on counting the bytes written after the import."`
 	CoresPerNode int           `default:"4"`
 	Shards       int
+	Operate      bool   `help:"Import a file with the program's own command, and then time export, backup, restore and a rebuild."`
 	Dir          string `help:"Keep the cluster here. By default it is temporary."`
 }
 
@@ -73,6 +74,9 @@ func (c *cli) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer admin.Close()
+	if c.Operate {
+		return c.operate(ctx, cluster)
+	}
 	if c.Again {
 		if _, err := admin.LoadMeters(ctx, c.meters, nil); err != nil {
 			return err

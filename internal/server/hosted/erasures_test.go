@@ -31,7 +31,8 @@ func TestAnErasedMetersKeysLeaveTheTablesAtTheNextCheckpoint(t *testing.T) {
 		files := must(filepath.Glob(filepath.Join(l.env.tablesDir(0), "*")))
 		return len(files) != 1 || bytes.Contains(must(os.ReadFile(files[0])), key)
 	}
-	if !storedAfter(&control.Command{Op: &control.Command_Put{Put: put}}) || !storedAfter(&control.Command{Op: &control.Command_End{End: &control.SessionRefs{Refs: ref}}}) {
+	storedAfter(&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: put.Meters[1:]}}}) // these are compressed, and one that comes alone is not
+	if !storedAfter(&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: put.Meters[:1]}}}) || !storedAfter(&control.Command{Op: &control.Command_End{End: &control.SessionRefs{Refs: ref}}}) {
 		t.Fatal("the key is gone without an erasure, so this shows nothing")
 	}
 	if storedAfter(&control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: []uint64{1}, Sessions: ref}}}) {

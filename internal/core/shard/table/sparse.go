@@ -221,7 +221,11 @@ func (s *shortRows) close() {
 		return
 	}
 	if missing := int(r/shortPageRows) + 1 - len(s.pages); missing > 0 {
+		before := s.pageOf(r - 1)
 		s.pages = append(s.pages, make([]shortPage, missing)...)
+		if r%shortPageRows == 0 && len(before.slots) > 0 { // as in an import, whose rows would otherwise spill until the page is looked at
+			s.pages[len(s.pages)-1] = shortPage{slots: make([]byte, len(before.slots)), copied: s.captures}
+		}
 	}
 	p := s.pageOf(r)
 	if p.copied != s.captures && s.shared.Load() {
