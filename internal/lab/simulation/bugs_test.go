@@ -82,7 +82,7 @@ var bugs = []bug{
 		{"replica/offspring.go", "if stored.Term == 0 {", "if false {"},
 	}},
 	{"a child's first mark counts though its node has lived elsewhere", "TestAMarkFromBeforeASplitIsJudgedByTheChildren", []edit{{"replica/consensus/offspring.go", "proven: id.Term", "proven: id.Term + 1000"}}},
-	{"a child does not inherit a vouch", "TestVouchDuringASplit", []edit{{"replica/consensus/offspring.go", "c.vouchEnds != 0", "false"}}},
+	{"a child does not inherit a vouch", "TestVouchDuringASplit", []edit{{"replica/consensus/offspring.go", "c.voucher.vouchEnds != 0", "false"}}},
 	{"a replica that missed a split counts as wiped", "TestReplicaMissesASplitAndAnotherIsWiped", []edit{{"server/hosted/image.go", "s.missSplit(state.Children())", ""}}},
 	{"a child starts empty beside a parent that will split", "TestDiskIsLostJustAfterASplitCommits", []edit{{"server/hosted/split.go", "urgent && parent.Replica.Empty()", "urgent"}}},
 	{"snapshots pass a split that one disk has", "TestNoSnapshotPassesASplitThatOneDiskHas", []edit{

@@ -14,12 +14,13 @@ type absence struct {
 const longAbsence, heldUpFor = second, second / 2
 
 // WasBlocked says that the replica has had no turn for a while, which its ticks cannot show.
-func (c *Core) WasBlocked() { c.absence = absence{away: longAbsence} }
+func (c *Core) WasBlocked() { c.observer.absence = absence{away: longAbsence} }
 
-func (c *Core) tickAbsence() {
-	a := &c.absence
+func (o *observer) tickAbsence() {
+	c := o.core
+	a := &o.absence
 	switch {
-	case c.leader == 0 || c.role == raft.StateLeader && !c.members.Majority(c.confirming):
+	case c.leader == 0 || c.role == raft.StateLeader && !c.members.Majority(c.rollCall.confirming):
 		if a.back, a.over = 0, false; c.lastLeader != 0 { // a new process has no old messages
 			a.away++
 		}

@@ -29,9 +29,9 @@ func (c *Core) explain(cause Cause) {
 
 func handoverCause(c *Core) Cause {
 	switch {
-	case c.gap != nil || c.deferring:
+	case c.gap != nil || c.applier.deferring:
 		return cannotApply
-	case c.stalled():
+	case c.disk.stalled():
 		return diskStalled
 	case c.shedding:
 		return unfit

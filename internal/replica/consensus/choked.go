@@ -20,29 +20,33 @@ type choke struct {
 
 // tickChoked counts while a majority could do better, and the queue has grown nearly as fast as time has passed.
 // A leader whose link is only a little too thin hands over by itself, and its load would fill the next one's too.
-func (c *Core) tickChoked() {
+func (s *steward) tickChoked() {
+	c := s.core
 	trip, leader := c.opts.RoundTrip, c.lastLeader
-	if trip == nil || leader == 0 || leader == c.opts.ID || trip(leader) < timing.Fresh && !c.starved(leader) {
-		c.choke = choke{clearAt: c.now}
+	if trip == nil || leader == 0 || leader == c.opts.ID || trip(leader) < timing.Fresh && !s.starved(leader) {
+		s.choke = choke{clearAt: c.now}
 		return
 	}
 	quick := func(id NodeID) bool {
-		return id == c.opts.ID || !c.env.Lost(id) && trip(id) < timing.Fresh && !c.starved(id)
+		return id == c.opts.ID || !c.env.Lost(id) && trip(id) < timing.Fresh && !s.starved(id)
 	}
-	passed := time.Duration(c.now-c.choke.clearAt) * TickInterval
-	if c.choke.lasted++; trip(leader) < max(timing.Patience, passed*3/4) && !c.starved(leader) || !c.members.Majority(quick) {
-		c.choke.lasted = 0
+	passed := time.Duration(c.now-s.choke.clearAt) * TickInterval
+	if s.choke.lasted++; trip(leader) < max(timing.Patience, passed*3/4) && !s.starved(leader) || !c.members.Majority(quick) {
+		s.choke.lasted = 0
 	}
 }
 
 // leaderIsChoked waits out the long round trips that follow a pause of this process.
 // A starved leader has been late for a second already. So the follower that should lead gives it just the time for a handover that works.
-func (c *Core) leaderIsChoked() bool {
-	return c.leader != 0 && c.choke.lasted >= second || c.leaderIsStarved() && c.choke.lasted >= handoverTimeout && c.preferred == c.opts.ID
+func (s *steward) leaderIsChoked() bool {
+	c := s.core
+	return c.leader != 0 && s.choke.lasted >= second || s.leaderIsStarved() && s.choke.lasted >= handoverTimeout && c.preferred == c.opts.ID
 }
 
-func (c *Core) leaderIsStarved() bool {
-	return c.leader != 0 && c.choke.lasted > 0 && c.starved(c.leader)
+func (s *steward) leaderIsStarved() bool {
+	return s.core.leader != 0 && s.choke.lasted > 0 && s.starved(s.core.leader)
 }
 
-func (c *Core) starved(id NodeID) bool { return c.opts.Starved != nil && c.opts.Starved(id) }
+func (s *steward) starved(id NodeID) bool {
+	return s.core.opts.Starved != nil && s.core.opts.Starved(id)
+}

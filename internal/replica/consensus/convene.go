@@ -14,52 +14,56 @@ import (
 // rival can win without one of its voters. However long the election takes, nobody is set aside for it.
 
 // goOn ends a Force, at the survivor that has the best log.
-func (c *Core) goOn() {
-	others := quorum.Every(c.known(), func(id NodeID) bool { return c.peer(id).greeted >= c.forceBegan && c.peer(id).last.Index > 0 })
-	if len(others) == 0 || !c.yields && !c.damaged || c.opts.GivesUp == nil || !c.opts.GivesUp() {
-		c.beginLineage()
+func (s *survivor) goOn() {
+	c := s.core
+	others := quorum.Every(c.known(), func(id NodeID) bool { return c.peer(id).greeted >= s.forceBegan && c.peer(id).last.Index > 0 })
+	if len(others) == 0 || !c.fetcher.yields && !c.skipper.damaged || c.opts.GivesUp == nil || !c.opts.GivesUp() {
+		s.beginLineage()
 		return
 	}
-	c.unwiden()
-	c.convened = others
-	c.forgetLostEntries()
+	c.voucher.unwiden()
+	s.convened = others
+	s.forgetLostEntries()
 }
 
 // tickConvening ends the attempt if a survivor fails. The operator counted on it, so only another Force may give it up.
-func (c *Core) tickConvening() {
-	if c.leader != 0 || slices.ContainsFunc(c.convened, func(id NodeID) bool { return c.now-c.peer(id).heard >= gatherFor }) {
-		c.adjourn()
+func (s *survivor) tickConvening() {
+	c := s.core
+	if c.leader != 0 || slices.ContainsFunc(s.convened, func(id NodeID) bool { return c.now-c.peer(id).heard >= gatherFor }) {
+		s.adjourn()
 	}
 }
 
-func (c *Core) adjourn() {
-	if c.convened != nil {
-		c.drain()
-		c.unwiden()
-		c.convened = nil
+func (s *survivor) adjourn() {
+	if s.convened != nil {
+		s.core.drain()
+		s.core.voucher.unwiden()
+		s.convened = nil
 	}
 }
 
 // convenes says whether this replica's electorate is the survivors.
-func (c *Core) convenes() bool { return c.convened != nil && c.narrow != nil }
+func (s *survivor) convenes() bool { return s.convened != nil && s.core.voucher.narrow != nil }
 
 // attends says whether a request for a vote comes from such a replica. What its log lacks is lost, so that is no
 // reason to refuse it. It has fetched what it could from behind this replica's gap, and the rest is given up.
-func (c *Core) attends(m *Message) bool {
+func (s *survivor) attends(m *Message) bool {
+	c := s.core
 	if !m.has(flagForce) || c.leader != 0 {
 		return false
 	}
 	if m.Term > c.Term { // or else that election may be long over
 		c.mark.backed = min(c.mark.backed, m.Log.Index)
 		if c.gap != nil && m.Log.Before(c.log.last()) {
-			c.giveUpGap(c.forgetLostEntries)
+			s.giveUpGap(s.forgetLostEntries)
 		}
 	}
 	return true
 }
 
 // forgetLostEntries lets other entries take their indexes, in the same lineage.
-func (c *Core) forgetLostEntries() {
+func (s *survivor) forgetLostEntries() {
+	c := s.core
 	c.mark.backed = min(c.mark.backed, c.log.lastIndex())
 	c.write(c.log.last(), nil)
 	c.restartRaft()

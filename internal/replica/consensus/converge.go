@@ -9,10 +9,12 @@ import (
 // health is a leader's quorum.Health.
 type health struct{ c *Core }
 
-func (h health) Dead(id NodeID) bool      { return h.c.dead(id) }
-func (h health) Current(id NodeID) bool   { return h.c.current(id, second) }
-func (h health) Following(id NodeID) bool { return h.c.working(id) && !h.c.peer(id).blank }
-func (h health) Forfeits(id NodeID) bool  { return h.c.forfeits(id) && !h.c.forbearing() }
+func (h health) Dead(id NodeID) bool      { return h.c.rollCall.dead(id) }
+func (h health) Current(id NodeID) bool   { return h.c.rollCall.current(id, second) }
+func (h health) Following(id NodeID) bool { return h.c.rollCall.working(id) && !h.c.peer(id).blank }
+func (h health) Forfeits(id NodeID) bool {
+	return h.c.reserve.forfeits(id) && !h.c.steward.forbearing()
+}
 func (h health) Abreast(id NodeID) bool {
 	c, p := h.c, h.c.peer(id)
 	return id == c.opts.ID || c.progress(id).Match >= c.members.id.Index || p.greeted != 0 && p.last.Index == 0
@@ -20,26 +22,27 @@ func (h health) Abreast(id NodeID) bool {
 
 func (h health) Zone(id NodeID) string { return h.c.env.Zone(id) }
 
-func (c *Core) view() quorum.View {
+func (s *steward) view() quorum.View {
+	c := s.core
 	return quorum.View{Members: &c.members.Members, Placement: c.placement(), Leader: c.opts.ID, Health: health{c}}
 }
 
 // converge proposes the next step towards the placement, and returns false if there is none.
-func (c *Core) converge() bool {
+func (s *steward) converge() bool {
 	var steps []*pb.ConfChangeSingle
 	add := func(kind pb.ConfChangeType, id NodeID) {
 		if id != 0 {
 			steps = append(steps, &pb.ConfChangeSingle{Type: new(kind), NodeId: new(uint64(id))})
 		}
 	}
-	next, transition := c.view().Next(), pb.ConfChangeTransitionAuto
+	next, transition := s.view().Next(), pb.ConfChangeTransitionAuto
 	add(pb.ConfChangeAddNode, next.Promote)
 	if add(pb.ConfChangeAddLearnerNode, next.Demote); len(steps) > 0 { // invariant 4
 		transition = pb.ConfChangeTransitionJointExplicit
 	}
 	add(pb.ConfChangeAddLearnerNode, next.Add)
 	if add(pb.ConfChangeRemoveNode, next.Remove); len(steps) > 0 {
-		c.change(transition, steps...)
+		s.core.change(transition, steps...)
 	}
 	return len(steps) > 0
 }

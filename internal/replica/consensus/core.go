@@ -169,28 +169,18 @@ type Core struct {
 	role         raft.StateType
 	leader       NodeID
 	leaderCommit uint64
-	// owed is what the leader had committed at owedAt, until this replica has applied it.
-	owed    uint64
-	owedAt  ticks
-	absence absence
-	leading bool // between Env.Lead and Env.Follow
-	applied EntryID
-	members membership
-	peers   map[NodeID]*peer
+	leading      bool // between Env.Lead and Env.Follow
+	applied      EntryID
+	members      membership
+	peers        map[NodeID]*peer
 	// termEnds are those before applied.
 	termEnds termEnds
-	// absentee is as last kept.
-	absentee Absentee
 
 	placed    quorum.Placement
 	preferred NodeID
 	heir      NodeID
 	shedding  bool
 	relieved  bool
-	slow      bool
-	full      bool
-	overgrown bool
-	spared    bool // the last heartbeat said that its leader can do without this replica
 
 	receiving  bool   // a snapshot is replacing the machine, so nothing may be applied
 	halted     bool   // for good
@@ -200,13 +190,24 @@ type Core struct {
 	writes
 	election
 	reign
-	succession
-	forcing
-	gathering
-	vouching
 	memory
-	deferral
-	skipping
+
+	// The rest is not Raft. Each part has its own state and files, and decides one thing.
+	disk     disk     // whether this replica's disk keeps up
+	rollCall rollCall // which peers can be counted on just now
+	skipper  skipper  // who skips entries, and what is backed
+	voucher  voucher  // what an operator has vouched for
+	applier  applier  // when committed entries are applied
+	steward  steward  // who should lead, and who should be a member
+	reserve  reserve  // when an absent voter forfeits its vote
+	fetcher  fetcher  // what to fetch when no leader feeds this replica
+	survivor survivor // how to go on once a loss is accepted
+	observer observer // nothing: it tells the status
+}
+
+func (c *Core) attachParts() {
+	c.disk.core, c.rollCall.core, c.skipper.core, c.voucher.core, c.applier.core = c, c, c, c, c
+	c.steward.core, c.reserve.core, c.fetcher.core, c.survivor.core, c.observer.core = c, c, c, c, c
 }
 
 // New starts a replica whose machine is at p, and applies the committed entries after that.
@@ -216,17 +217,18 @@ func New(opts Options, env Env, stored Stored, p Point) *Core {
 		peers: map[NodeID]*peer{},
 		now:   retainEntriesFor, // so that tick 0 is long ago
 	}
-	c.Dropped, c.loading, c.absentee = false, opts.Loading, opts.Absentee
+	c.attachParts()
+	c.Dropped, c.applier.loading, c.reserve.absentee = false, opts.Loading, opts.Absentee
 	c.boot = c.newBoot()
 	c.startedAt, c.campaignAt = c.now, c.now+1
 	c.durable = c.Newest + 1
 	c.startAt(p)
-	c.resume(p)
-	c.startedBlank, c.soundTo = c.blank(), c.commit
+	c.skipper.resume(p)
+	c.startedBlank, c.skipper.soundTo = c.blank(), c.commit
 	c.recall(opts.Mark)
 	c.restartRaft()
 	c.promisedAt = c.write(c.log.last(), nil)
-	c.noteBacklog()
+	c.applier.noteBacklog()
 	c.Flush()
 	return c
 }
@@ -248,7 +250,7 @@ func (c *Core) restartRaft() {
 	if err != nil {
 		panic(err) // only for a Config that is invalid
 	}
-	c.raft, c.stirred, c.unapplied = node, true, nil
+	c.raft, c.stirred, c.applier.unapplied = node, true, nil
 	c.become(raft.StateFollower, 0)
 }
 
@@ -282,9 +284,9 @@ func (c *Core) Step(from NodeID, m *Message) {
 	case PreVoteReply, VoteReply:
 		c.onVoteReply(from, m)
 	case Fetch:
-		c.onFetch(from, m)
+		c.fetcher.onFetch(from, m)
 	case FetchReply:
-		c.onFetchReply(from, m)
+		c.fetcher.onFetchReply(from, m)
 	}
 	c.Flush()
 }
@@ -297,7 +299,7 @@ func (c *Core) admit(from NodeID, m *Message) bool {
 	c.Flush()
 	c.hear(from, m)
 	switch theirs, ours := Lineage(m.Term), Lineage(c.Term); {
-	case theirs > ours && (c.loading || c.Urgency() != NoReplay):
+	case theirs > ours && (c.applier.loading || c.Urgency() != NoReplay):
 		return false // as if it were lost: only what the machine has applied can be set aside
 	case theirs > ours:
 		c.superseded = theirs << lineageShift
@@ -328,7 +330,7 @@ func (c *Core) send(to NodeID, m Message) {
 		m.Commit &= bit(c.intact)
 		m.testimony = &testimony{c.testimony(), c.inherited}
 	}
-	if (m.Kind == PreVote || m.Kind == Vote) && c.convenes() {
+	if (m.Kind == PreVote || m.Kind == Vote) && c.survivor.convenes() {
 		m.Flags |= flagForce
 	}
 	if m.Kind == HeartbeatReply || m.Kind == AppendReply && m.has(flagReject) {
@@ -342,13 +344,13 @@ func (c *Core) stamp(m *Message) {
 	if m.Kind != VoteReply && m.Kind != PreVoteReply { // those carry the trust at the time of the vote
 		m.Trust = c.trust
 	}
-	if c.shedding || c.deferring || c.gap != nil {
+	if c.shedding || c.applier.deferring || c.gap != nil {
 		m.Flags |= flagShedding
 	}
-	if c.stalled() {
+	if c.disk.stalled() {
 		m.Flags |= flagStalled
 	}
-	if c.lagging() || c.slow && m.Kind == HeartbeatReply {
+	if c.disk.lagging() || c.disk.slow && m.Kind == HeartbeatReply {
 		m.Flags |= flagLagging
 	}
 }
@@ -359,29 +361,26 @@ func (c *Core) Tick(heartbeat bool) {
 	if c.halted {
 		return
 	}
-	c.applyWhatFits()
+	c.applier.applyWhatFits()
 	c.Flush()
 	c.now++
-	if c.lagging() || c.slow {
+	if c.disk.lagging() || c.disk.slow {
 		c.laggedAt = c.now
 	}
-	if c.applied.Index >= min(c.owed, c.leaderCommit) { // a Force may have set the commit index back
-		c.owed, c.owedAt = c.leaderCommit, c.now
-	}
-	c.tickAbsence()
+	c.observer.tick()
 	if c.now%second == 0 {
-		c.keepAbsentee()
+		c.reserve.keepAbsentee()
 	}
 	if c.role == raft.StateLeader {
 		c.tickLeader(heartbeat)
 	} else {
-		c.tickReplay()
-		c.tickConvening()
-		c.tickWidening()
+		c.applier.tickReplay()
+		c.survivor.tickConvening()
+		c.voucher.tickWidening()
 		c.tickElection()
-		c.tickForce()
-		c.tickFormerMember()
-		c.tickBorrowing()
+		c.survivor.tickForce()
+		c.fetcher.tickFormerMember()
+		c.fetcher.tickBorrowing()
 	}
 	c.Flush()
 }

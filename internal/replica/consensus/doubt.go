@@ -15,7 +15,8 @@ import (
 
 // settleDoubts commits what another survivor knows to be committed. It says whether the machine has applied all that is.
 // A survivor that is set aside may have begun a child from such an entry, which must begin alike here.
-func (c *Core) settleDoubts() bool {
+func (s *survivor) settleDoubts() bool {
+	c := s.core
 	if c.opts.Fork == nil {
 		return true
 	}
@@ -30,17 +31,18 @@ func (c *Core) settleDoubts() bool {
 		c.restartRaft()
 	}
 	c.drain()
-	return c.commit == c.log.lastIndex() || !c.loading && c.applied.Index == c.commit
+	return c.commit == c.log.lastIndex() || !c.applier.loading && c.applied.Index == c.commit
 }
 
 // inDoubt returns the entries that the missing replicas may have replaced.
-func (c *Core) inDoubt() []*pb.Entry {
+func (s *survivor) inDoubt() []*pb.Entry {
+	c := s.core
 	entries, err := storage{c}.Entries(c.commit+1, c.log.lastIndex()+1, math.MaxUint64)
 	if err != nil {
 		panic(err) // as Raft would, once they were committed
 	}
 	changes := slices.ContainsFunc(entries, func(e *pb.Entry) bool { return e.GetType() != pb.EntryNormal })
-	if !changes && !c.outvotable() && !c.ledPairToTheEnd() {
+	if !changes && !s.outvotable() && !s.ledPairToTheEnd() {
 		return nil
 	}
 	return entries
@@ -48,12 +50,13 @@ func (c *Core) inDoubt() []*pb.Entry {
 
 // outvotable says whether enough voters may have taken a later leader's entries in place of this replica's last.
 // If not, an early fork would only make readers get those twice.
-func (c *Core) outvotable() bool {
+func (s *survivor) outvotable() bool {
+	c := s.core
 	m, last := c.Point().members, c.log.last()
 	others := quorum.Every(m.Voters, func(id NodeID) bool { return id != c.opts.ID })
 	strayed := len(quorum.Every(others, func(id NodeID) bool {
 		p := c.peer(id) // a log that ends sooner may be on an old disk
-		return c.reached[id] != last && (p.greeted < c.forceBegan || p.last.Index < c.commit || !c.log.holds(p.last))
+		return c.fetcher.reached[id] != last && (p.greeted < s.forceBegan || p.last.Index < c.commit || !c.log.holds(p.last))
 	}))
 	followed := c.Term == last.Term && c.Vote != c.opts.ID || c.ledTerm == last.Term && c.lastLeader != c.opts.ID
 	if followed { // its leader had those entries too, and votes for no log without them
@@ -65,17 +68,19 @@ func (c *Core) outvotable() bool {
 // ledPairToTheEnd says whether this start of the replica led two voters, and has committed in the term of its last entry. It then knows
 // that it showed nobody the later entries, so an early fork repeats none. The other voter cannot have gone on alone, unless an operator
 // vouched for it, which this replica would not have heard. A stored commit index may lag, so an earlier start's says no such thing.
-func (c *Core) ledPairToTheEnd() bool {
+func (s *survivor) ledPairToTheEnd() bool {
+	c := s.core
 	term := c.log.last().Term
 	return len(c.Point().members.Voters) == 2 && c.lastLeader == c.opts.ID && c.ledTerm == term && c.log.id(c.commit).Term == term
 }
 
 // carryOver returns the last entry that a new lineage keeps in its place, and the proposals that are to follow its decree.
-func (c *Core) carryOver(lineage uint64) (kept EntryID, proposals [][]byte) {
+func (s *survivor) carryOver(lineage uint64) (kept EntryID, proposals [][]byte) {
+	c := s.core
 	if c.opts.Fork == nil {
 		return c.log.last(), nil
 	}
-	for _, e := range c.inDoubt() {
+	for _, e := range s.inDoubt() {
 		if e.GetType() == pb.EntryNormal && len(e.Data) > 0 {
 			proposals = append(proposals, e.Data)
 		}

@@ -25,7 +25,6 @@ type election struct {
 	gaveWay uint64
 	// outranked are those that have asked for a pre-vote with a log that cannot win this replica's.
 	outranked []NodeID
-	choke     choke
 }
 
 func (e *election) outranks() bool { return len(e.outranked) > 0 }
@@ -37,10 +36,10 @@ type earlyRequest struct {
 }
 
 func (c *Core) tickElection() {
-	if c.leader != 0 && c.missed(c.leader, c.leaderHeard, missedAfter) {
+	if c.leader != 0 && c.rollCall.missed(c.leader, c.leaderHeard, missedAfter) {
 		c.leaderLost(leaderSilent)
 	}
-	if c.tickChoked(); c.leaderIsChoked() {
+	if c.steward.tickChoked(); c.steward.leaderIsChoked() {
 		c.leaderLost(leaderChoked)
 	}
 	if c.leader != 0 && (c.now+ticks(c.opts.Spread))%second == 0 {
@@ -62,13 +61,6 @@ func (c *Core) greetFollowers() {
 			c.hello(id, 0)
 		}
 	}
-}
-
-// missed says whether to give up on a node that this group last heard at since. The group's own ticks
-// must agree with the node's verdict, since they leave out the time for which this process was held up.
-func (c *Core) missed(node NodeID, since, timeout ticks) bool {
-	silence := c.now - since
-	return silence >= timeout && (silence >= patientFor || c.env.Lost(node))
 }
 
 // leaderLost ends the wait for a leader, and answers the voters that gave up on it first.
@@ -94,12 +86,12 @@ func (c *Core) leaderLost(cause Cause) {
 
 func (c *Core) maybeCampaign() {
 	// A vote may be waiting for the disk, and a new round would only undo it.
-	busy := c.receiving || c.replaysFirst() || c.promising() || c.stalled()
+	busy := c.receiving || c.applier.replaysFirst() || c.promising() || c.disk.stalled()
 	if c.leader != 0 || busy || !c.members.Votes(c.opts.ID) || c.now < c.campaignAt+c.rankDelay() || c.stranded() || c.outnumbered() {
 		return
 	}
 	c.campaignAt = c.now + c.jitter(2)
-	if c.deferring { // Raft reads all that is not applied, to look for changes of membership
+	if c.applier.deferring { // Raft reads all that is not applied, to look for changes of membership
 		c.campaignAt += ticks(min(c.commit-c.applied.Index, 20_000) / 1000)
 	}
 	c.newBallot()
@@ -112,7 +104,7 @@ func (c *Core) jitter(least ticks) ticks { return least + ticks(c.rand.IntN(3)) 
 func (c *Core) rankDelay() ticks {
 	const turn, reluctance = 2, 8
 	var delay ticks
-	if c.shedding || c.lagging() {
+	if c.shedding || c.disk.lagging() {
 		delay = reluctance
 	}
 	rivals := slices.DeleteFunc(slices.Clone(c.members.Voters), func(id NodeID) bool {
@@ -153,7 +145,7 @@ func (c *Core) outnumbered() bool {
 // would show that, so it leads only in a new lineage.
 func (c *Core) stranded() bool {
 	alone := !c.members.Joint() && slices.Equal(c.members.Voters, []NodeID{c.opts.ID})
-	return alone && c.trust != quorum.Trusted && !c.forced && !slices.Equal(c.placement().Nodes, c.members.Voters)
+	return alone && c.trust != quorum.Trusted && !c.survivor.forced && !slices.Equal(c.placement().Nodes, c.members.Voters)
 }
 
 // openBallot begins a real election. The boots known now predate every vote in it.
@@ -167,7 +159,7 @@ func (c *Core) openBallot() {
 }
 
 func (c *Core) onVoteRequest(from NodeID, m *Message) {
-	if !c.attends(m) && m.Log.Before(c.Floor) || c.backlogged() {
+	if !c.survivor.attends(m) && m.Log.Before(c.Floor) || c.backlogged() {
 		return
 	}
 	c.peer(from).candidacy = m.Log
@@ -182,7 +174,7 @@ func (c *Core) onVoteRequest(from NodeID, m *Message) {
 		return
 	}
 	if m.Kind == PreVote {
-		if from != c.leader && (c.leaderIsChoked() || c.leaderIsStarved()) {
+		if from != c.leader && (c.steward.leaderIsChoked() || c.steward.leaderIsStarved()) {
 			c.leaderLost(leaderChoked)
 			c.drain()
 		}
@@ -257,7 +249,7 @@ func (c *Core) onVoteReply(from NodeID, m *Message) {
 }
 
 func (c *Core) newBallot() {
-	c.ballot = quorum.Ballot{Candidate: c.opts.ID, OfSurvivors: c.convenes()}
+	c.ballot = quorum.Ballot{Candidate: c.opts.ID, OfSurvivors: c.survivor.convenes()}
 }
 
 func (c *Core) voteOf(from NodeID, m *Message) quorum.Vote {

@@ -21,8 +21,9 @@ func (*nobodyLost) Lost(NodeID) bool { return false }
 func givesWayTo(opts Options, entries uint64, rivals map[NodeID]uint64) bool {
 	const lastTerm = 1
 	c := &Core{opts: opts, env: new(nobodyLost), members: votersOnly(EntryID{}, fiveVoters), peers: map[NodeID]*peer{}}
+	c.attachParts()
 	for index := range entries {
-		c.join(c.log.last(), []*pb.Entry{newEntry(EntryID{Term: lastTerm, Index: index + 1}, pb.EntryNormal, nil)}, 0)
+		c.fetcher.join(c.log.last(), []*pb.Entry{newEntry(EntryID{Term: lastTerm, Index: index + 1}, pb.EntryNormal, nil)}, 0)
 	}
 	for id, theirs := range rivals {
 		p := c.peer(id)

@@ -75,7 +75,7 @@ func (c *Core) hear(from NodeID, m *Message) {
 	if p.boot != m.Boot {
 		p.boot, p.trust, p.intact, p.answered, p.lagged = m.Boot, quorum.Suspect, false, 0, 0
 		p.metIn = c.Term
-		c.spreadForceAgain()
+		c.survivor.spreadForceAgain()
 	}
 	p.trust = max(p.trust, m.Trust)
 	if m.has(flagLagging) {
@@ -120,9 +120,9 @@ func (c *Core) onLeaderMessage(from NodeID, m *Message) {
 	}
 	switch m.Kind {
 	case Heartbeat:
-		c.leaderCommit, c.spared = m.Hint, m.has(flagSpared)
+		c.leaderCommit, c.disk.spared = m.Hint, m.has(flagSpared)
 		c.mark.backed = max(c.mark.backed, m.Log.Index)
-		c.hearOfThird(from, m)
+		c.reserve.hearOfThird(from, m)
 		if c.mark.roster.Told < m.Term && c.leader == from {
 			c.hello(from, 0) // the answer has its roster
 		}
@@ -135,7 +135,7 @@ func (c *Core) onLeaderMessage(from NodeID, m *Message) {
 		}
 	case Append:
 		c.leaderCommit = m.Commit
-		if c.receiving || c.backlogged() || c.standsAside() {
+		if c.receiving || c.backlogged() || c.disk.standsAside() {
 			return
 		}
 	case TimeoutNow:
@@ -144,7 +144,7 @@ func (c *Core) onLeaderMessage(from NodeID, m *Message) {
 		}
 		c.cause = askedToLead
 	case Skip:
-		c.onSkip(from, m)
+		c.skipper.onSkip(from, m)
 		return
 	}
 	c.step(from, m)
@@ -154,13 +154,13 @@ func (c *Core) hello(to NodeID, flags Flags) {
 	if c.leader != 0 {
 		flags |= flagLed
 	}
-	if c.gap != nil || c.yields || c.damaged && !c.members.Has(to) {
+	if c.gap != nil || c.fetcher.yields || c.skipper.damaged && !c.members.Has(to) {
 		flags |= flagLends
 	}
 	if c.role == raft.StateLeader && !c.members.Has(to) {
 		flags |= flagOutsider
 	}
-	c.send(to, Message{Kind: Hello, Flags: flags, Term: c.Term, Log: c.usefulLast(), Hint: c.commit, Config: c.members.id})
+	c.send(to, Message{Kind: Hello, Flags: flags, Term: c.Term, Log: c.skipper.usefulLast(), Hint: c.commit, Config: c.members.id})
 }
 
 func (c *Core) helloAll() {
@@ -188,8 +188,8 @@ func (c *Core) onHello(from NodeID, m *Message) {
 		return
 	}
 	c.outsider = c.outsider || removed
-	if m.has(flagForce) && c.forceAt == 0 {
-		c.beginForce()
+	if m.has(flagForce) && c.survivor.forceAt == 0 {
+		c.survivor.beginForce()
 	}
 	// The best log may lie with a replica that never heard that it became a
 	// voter, and the others may be waiting for one that no longer is.
@@ -203,12 +203,12 @@ func (c *Core) onHello(from NodeID, m *Message) {
 // Offered says whether to take the snapshot that m offers. After a yes nothing
 // is applied until Installed or Abandon.
 func (c *Core) Offered(from NodeID, m *Message) bool {
-	if m.Kind != Offer || !c.admit(from, m) || c.receiving || c.filling || c.loading || c.standsAside() || !c.follows(from, m) || c.appliesFirst(from, m) || c.borrows() {
+	if m.Kind != Offer || !c.admit(from, m) || c.receiving || c.skipper.filling || c.applier.loading || c.disk.standsAside() || !c.follows(from, m) || c.appliesFirst(from, m) || c.fetcher.borrows() {
 		return false
 	}
 	c.step(from, &Message{Kind: Heartbeat, Term: m.Term})
 	c.Flush()
-	c.receiving, c.filling = c.gap == nil, c.gap != nil
+	c.receiving, c.skipper.filling = c.gap == nil, c.gap != nil
 	return true
 }
 
@@ -221,9 +221,9 @@ func (c *Core) Wants(p Point) bool {
 // Abandon ends the receipt of a snapshot with the machine as it was.
 func (c *Core) Abandon() {
 	if c.receiving {
-		c.beginBorrowing()
+		c.fetcher.beginBorrowing()
 	}
-	c.receiving, c.filling = false, false
+	c.receiving, c.skipper.filling = false, false
 }
 
 // Installed ends the receipt of a snapshot. The machine is at p, and a checkpoint of it is durable.
@@ -232,15 +232,15 @@ func (c *Core) Installed(p Point) {
 		return
 	}
 	c.drain()
-	c.assert((c.receiving || c.filling) && p.Applied.Index > c.Point().Applied.Index, "a snapshot takes the machine back")
-	c.receiving, c.filling = false, false
+	c.assert((c.receiving || c.skipper.filling) && p.Applied.Index > c.Point().Applied.Index, "a snapshot takes the machine back")
+	c.receiving, c.skipper.filling = false, false
 	if _, short := c.resumes(p); short { // the replica has skipped past it meanwhile
-		c.stopped = p
+		c.skipper.stopped = p
 		return
 	}
 	leader := c.leader
 	c.env.Grew()
-	c.resume(p)
+	c.skipper.resume(p)
 	c.restartRaft()
 	c.write(c.log.last(), nil)
 	if leader != 0 && leader != c.opts.ID {

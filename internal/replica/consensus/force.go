@@ -21,7 +21,9 @@ func Lineage(term uint64) uint64 { return term >> lineageShift }
 // forceDelay gives the survivors time to compare logs.
 const forceDelay = second
 
-type forcing struct {
+// survivor carries out a Force. See also convene.go and doubt.go.
+type survivor struct {
+	core       *Core
 	forceAt    ticks // 0 unless a Force is under way
 	spreadTo   ticks // until then, the others are told of it
 	forceBegan ticks
@@ -35,44 +37,48 @@ type forcing struct {
 // that only the missing replicas hold are lost. If all survivors are empty,
 // every placed member must be among them.
 func (c *Core) Force() {
-	if c.leader == 0 && c.forceAt == 0 {
-		c.beginForce()
-		c.spreadTo = c.now + forceDelay/2
+	if c.leader == 0 && c.survivor.forceAt == 0 {
+		c.survivor.beginForce()
+		c.survivor.spreadTo = c.now + forceDelay/2
 	}
 }
 
-func (c *Core) beginForce() {
-	c.adjourn()
-	c.forceBegan, c.forceAt = c.now, c.now+forceDelay
-	c.gathering = gathering{yields: c.shouldYield(), lentAt: c.now}
+func (s *survivor) beginForce() {
+	c := s.core
+	s.adjourn()
+	s.forceBegan, s.forceAt = c.now, c.now+forceDelay
+	c.fetcher.gathering = gathering{yields: s.shouldYield(), lentAt: c.now}
 }
 
 // spreadForceAgain follows a peer's restart. The survivor that this one waits for may have forgotten the Force.
-func (c *Core) spreadForceAgain() {
-	if c.forceAt != 0 && c.awaitsFetch() {
-		c.spreadTo, c.lentAt = c.now+forceDelay/2, c.now
+func (s *survivor) spreadForceAgain() {
+	c := s.core
+	if s.forceAt != 0 && c.fetcher.awaitsFetch() {
+		s.spreadTo, c.fetcher.lentAt = c.now+forceDelay/2, c.now
 	}
 }
 
 // shouldYield says whether a sound survivor should go on in this one's place.
 // A machine that has yet to replay its log would miss what was rightly trimmed.
-func (c *Core) shouldYield() bool {
-	replayed := !c.loading && c.Urgency() == NoReplay
-	return c.gap == nil && (c.damaged || replayed && c.opts.Truncated != nil && c.opts.Truncated())
+func (s *survivor) shouldYield() bool {
+	c := s.core
+	replayed := !c.applier.loading && c.Urgency() == NoReplay
+	return c.gap == nil && (c.skipper.damaged || replayed && c.opts.Truncated != nil && c.opts.Truncated())
 }
 
 // leavesForceTo says whether another survivor should begin the lineage, rather than this one.
-func (c *Core) leavesForceTo(id NodeID) bool {
-	p, last := c.peer(id), c.usefulLast()
-	lends := c.offersEntries(id)
-	sound := c.gap == nil && !c.yields && last.Index > 0
+func (s *survivor) leavesForceTo(id NodeID) bool {
+	c := s.core
+	p, last := c.peer(id), c.skipper.usefulLast()
+	lends := c.fetcher.offersEntries(id)
+	sound := c.gap == nil && !c.fetcher.yields && last.Index > 0
 	switch {
 	case c.now-p.greeted >= forceDelay && !lends:
 		return last.Index == 0 // any replica that is away may be better than an empty one
 	case p.led:
 		return true
 	case lends && sound:
-		return last.Before(p.last) && slices.Contains(c.exhausted, id)
+		return last.Before(p.last) && slices.Contains(c.fetcher.exhausted, id)
 	case last != p.last:
 		return last.Before(p.last)
 	case !lends && !sound && last.Index > 0:
@@ -81,12 +87,13 @@ func (c *Core) leavesForceTo(id NodeID) bool {
 	return id < c.opts.ID && slices.Contains(c.placement().Nodes, id)
 }
 
-func (c *Core) tickForce() {
-	if c.forceAt == 0 {
+func (s *survivor) tickForce() {
+	c := s.core
+	if s.forceAt == 0 {
 		return
 	}
-	if c.yields && !c.watchSoundSurvivor() { // the operator counted on it
-		c.forceAt = 0
+	if c.fetcher.yields && !c.fetcher.watchSoundSurvivor() { // the operator counted on it
+		s.forceAt = 0
 		return
 	}
 	// The best log may be on a node that this one knows only from its Hello.
@@ -94,73 +101,74 @@ func (c *Core) tickForce() {
 		return c.now-c.peers[id].greeted >= forceDelay
 	})
 	survivors := quorum.Union(c.acquaintances(), callers)
-	if c.now < c.spreadTo {
+	if c.now < s.spreadTo {
 		for _, id := range survivors {
 			c.hello(id, flagForce)
 		}
 	}
-	if c.now < c.forceAt {
+	if c.now < s.forceAt {
 		return
 	}
-	c.forceAt = 0
+	s.forceAt = 0
 	c.drain()
-	last := c.usefulLast()
-	better := quorum.First(survivors, c.leavesForceTo)
-	if better != 0 || c.leader != 0 || c.receiving || c.filling || last.Index == 0 && !slices.Contains(c.placed.Nodes, c.opts.ID) {
+	last := c.skipper.usefulLast()
+	better := quorum.First(survivors, s.leavesForceTo)
+	if better != 0 || c.leader != 0 || c.receiving || c.skipper.filling || last.Index == 0 && !slices.Contains(c.placed.Nodes, c.opts.ID) {
 		return
 	}
 	switch {
-	case c.loading, c.awaitsFetch(): // a machine knows of no damage until it has loaded
-		c.forceAt = c.now + 1
-	case c.shouldYield() && !c.yields:
+	case c.applier.loading, c.fetcher.awaitsFetch(): // a machine knows of no damage until it has loaded
+		s.forceAt = c.now + 1
+	case s.shouldYield() && !c.fetcher.yields:
 		c.Force() // again, since the others have left it to this one
 	case c.gap == nil:
-		switch c.gather() {
+		switch c.fetcher.gather() {
 		case gatheredSome:
-			c.forceAt = c.now + 1
+			s.forceAt = c.now + 1
 		case gatheredAll:
-			if !c.settleDoubts() || c.Urgency() != NoReplay { // it may yet have to yield
-				c.forceAt = c.now + 1
+			if !s.settleDoubts() || c.Urgency() != NoReplay { // it may yet have to yield
+				s.forceAt = c.now + 1
 			} else {
-				c.goOn()
+				s.goOn()
 			}
 		case sourceSilent:
 		}
 	default:
-		c.giveUpGap(c.goOn)
+		s.giveUpGap(s.goOn)
 	}
 }
 
 // giveUpGap drops all that the replica stored after its gap, once a checkpoint has made up for the log that joined the last one to its machine.
-func (c *Core) giveUpGap(then func()) {
-	saving := c.onceSaved != nil
-	if c.onceSaved = then; !saving {
-		c.env.Save()
+func (s *survivor) giveUpGap(then func()) {
+	saving := s.onceSaved != nil
+	if s.onceSaved = then; !saving {
+		s.core.env.Save()
 	}
 }
 
 // Saved ends what Env.Save began, with a checkpoint at p.
 func (c *Core) Saved(p Point) {
 	c.Flush()
-	then := c.onceSaved
-	if c.onceSaved = nil; then == nil || c.halted || c.leader != 0 || c.gap == nil || c.filling || p.Applied != c.stopped.Applied {
+	then := c.survivor.onceSaved
+	if c.survivor.onceSaved = nil; then == nil || c.halted || c.leader != 0 || c.gap == nil || c.skipper.filling || p.Applied != c.skipper.stopped.Applied {
 		return
 	}
 	c.gap = nil
-	c.resume(p)
+	c.skipper.resume(p)
 	c.committed = c.commit
 	then()
 	c.Flush()
 }
 
-func (c *Core) beginLineage() {
+func (s *survivor) beginLineage() {
+	c := s.core
 	last := c.log.last()
 	count := Lineage(c.Term) >> lineageSalt &^ eraMark
 	if c.opts.TakenEra != nil {
 		count = max(count, c.opts.TakenEra(last.Index == 0))
 	}
 	term := firstTerm(count+1, c.rand.Uint64N(1<<lineageSalt))
-	kept, proposals := c.carryOver(Lineage(term))
+	kept, proposals := s.carryOver(Lineage(term))
 	// The decree comes first, so that any log with an entry of the lineage has its members.
 	id := EntryID{term, kept.Index + 1}
 	entries := []*pb.Entry{decree(id, []NodeID{c.opts.ID}, c.acquaintances())}
@@ -168,7 +176,7 @@ func (c *Core) beginLineage() {
 		id.Index++
 		entries = append(entries, newEntry(id, pb.EntryNormal, data))
 	}
-	c.Promises, c.commit, c.forced = Promises{Term: term}, id.Index, true
+	c.Promises, c.commit, s.forced = Promises{Term: term}, id.Index, true
 	c.mark.roster, c.mark.backed = quorum.Roster{From: term, Told: term}, 0
 	c.write(kept, entries)
 	c.restartRaft()

@@ -29,8 +29,9 @@ const (
 	skipHopelessAfter = leaseFor
 )
 
-// skipping is what a replica needs in order to skip, or to have another skip.
-type skipping struct {
+// skipper has a replica skip entries, or has another skip.
+type skipper struct {
+	core             *Core
 	maySkip, damaged bool
 	// soundTo is what was backed when the machine last knew of no damage, or else the commit index at the start. What came later may have been applied by no
 	// sound replica, so the log is kept while it reaches back that far. A member that is away could apply it, and mend the others.
@@ -39,23 +40,21 @@ type skipping struct {
 	stopped Point
 	// filling is receiving, for a replica with a gap: it goes on taking entries.
 	filling bool
-	// borrowsUntil is when it stops fetching entries from another that has a gap. See gather.go.
-	borrowsUntil ticks
 }
 
 // MaySkip says whether the replica may skip entries, and have a gap in its log.
-func (c *Core) MaySkip(on bool) { c.maySkip = on }
+func (c *Core) MaySkip(on bool) { c.skipper.maySkip = on }
 
 // Damaged says whether the machine's side files lack something that it has yet to fetch.
 func (c *Core) Damaged(on bool) {
-	if c.damaged = on; !on && !c.loading {
-		c.soundTo = c.mark.backed
+	if c.skipper.damaged = on; !on && !c.applier.loading {
+		c.skipper.soundTo = c.mark.backed
 	}
 }
 
 // keepsLastCopy says whether the log may have entries that no sound replica has applied.
-func (c *Core) keepsLastCopy() bool {
-	return c.maySkip && (c.damaged || c.loading) && c.soundTo >= c.log.base.Index // the damage may be older than this process
+func (s *skipper) keepsLastCopy() bool {
+	return s.maySkip && (s.damaged || s.core.applier.loading) && s.soundTo >= s.core.log.base.Index // the damage may be older than this process
 }
 
 // resumes returns the point from which the log goes on, for a machine that is at p.
@@ -67,17 +66,19 @@ func (s *Stored) resumes(p Point) (from Point, gap bool) {
 }
 
 // resume puts Raft behind a machine that is at p, or at the end of the gap if p is short of that.
-func (c *Core) resume(p Point) {
+func (s *skipper) resume(p Point) {
+	c := s.core
 	from, gap := c.resumes(p)
 	if !gap {
 		c.gap = nil
 	}
-	c.stopped, c.applied, c.members, c.termEnds, c.narrow = p, from.Applied, from.members, from.termEnds, nil
+	s.stopped, c.applied, c.members, c.termEnds, c.voucher.narrow = p, from.Applied, from.members, from.termEnds, nil
 	c.rebase(from)
 }
 
 // wholeTo returns the last entry that a member is known to hold with no gap before it.
-func (c *Core) wholeTo(id NodeID) uint64 {
+func (s *skipper) wholeTo(id NodeID) uint64 {
+	c := s.core
 	if id != c.opts.ID {
 		return c.peer(id).wholeTo
 	} else if c.gap != nil {
@@ -87,11 +88,12 @@ func (c *Core) wholeTo(id NodeID) uint64 {
 }
 
 // noteWhole takes in a follower's reply in this leader's term.
-func (c *Core) noteWhole(from NodeID, m *Message) {
+func (s *skipper) noteWhole(from NodeID, m *Message) {
+	c := s.core
 	p := c.peer(from)
 	switch p.gapped = m.has(flagGap); {
 	case p.gapped:
-		if m.Kind == HeartbeatReply && m.Hint != 0 && m.Hint <= c.applied.Index && c.gap == nil && !c.loading && !p.streaming {
+		if m.Kind == HeartbeatReply && m.Hint != 0 && m.Hint <= c.applied.Index && c.gap == nil && !c.applier.loading && !p.streaming {
 			c.offer(from, Message{Kind: Offer, Term: c.Term, Echo: p.fence})
 		}
 	case m.Kind == AppendReply && !m.has(flagReject):
@@ -102,24 +104,26 @@ func (c *Core) noteWhole(from NodeID, m *Message) {
 }
 
 // describeGap adds to a HeartbeatReply what noteWhole reads.
-func (c *Core) describeGap(m *Message) {
+func (s *skipper) describeGap(m *Message) {
+	c := s.core
 	if c.gap == nil {
 		m.Log.Index = c.commit
 		return
 	}
-	if m.Flags |= flagGap; !c.filling {
+	if m.Flags |= flagGap; !s.filling {
 		m.Hint = c.gap.Applied.Index
 	}
 }
 
 // backed returns the last entry that is known to be backed. The mark keeps it, for a restart beside an absent node.
-func (c *Core) backed() uint64 {
-	if c.role != raft.StateLeader || c.narrow != nil {
+func (s *skipper) backed() uint64 {
+	c := s.core
+	if c.role != raft.StateLeader || c.voucher.narrow != nil {
 		return c.mark.backed
 	}
 	for _, id := range c.members.All {
-		index := min(c.wholeTo(id), c.applied.Index)
-		if index > c.mark.backed && c.members.Majority(func(id NodeID) bool { return c.wholeTo(id) >= index }) {
+		index := min(s.wholeTo(id), c.applied.Index)
+		if index > c.mark.backed && c.members.Majority(func(id NodeID) bool { return s.wholeTo(id) >= index }) {
 			c.mark.backed = index
 		}
 	}
@@ -131,25 +135,26 @@ func (c *Core) Backed() uint64 {
 	if c.gap != nil {
 		return c.gap.Applied.Index
 	}
-	return max(c.backed(), 1)
+	return max(c.skipper.backed(), 1)
 }
 
 // orderSkips tells the voters that hold up this leader's commits to skip.
-func (c *Core) orderSkips() {
+func (s *skipper) orderSkips() {
+	c := s.core
 	waited := c.now - c.committedAt
-	if !c.maySkip || waited < skipHopelessAfter || c.gap != nil || c.narrow != nil {
+	if !s.maySkip || waited < skipHopelessAfter || c.gap != nil || c.voucher.narrow != nil {
 		return
 	}
-	to := min(c.backed(), c.applied.Index)
+	to := min(s.backed(), c.applied.Index)
 	if to < max(c.log.base.Index, c.members.id.Index) { // the entries after it are gone, or who was a member then
 		return
 	}
 	for _, id := range c.members.Electorate() {
-		if id == c.opts.ID || !c.working(id) {
+		if id == c.opts.ID || !c.rollCall.working(id) {
 			continue
 		}
 		p, peer := c.progress(id), c.peer(id)
-		if c.keepsLastCopy() && !peer.gapped && p.State != tracker.StateSnapshot && p.Next > c.log.base.Index {
+		if s.keepsLastCopy() && !peer.gapped && p.State != tracker.StateSnapshot && p.Next > c.log.base.Index {
 			continue // it can apply them all. After any skip, however short, a snapshot with holes would take their place
 		}
 		// A stream outlasts the term in which it began, and the next one's probes get no answer meanwhile.
@@ -157,7 +162,7 @@ func (c *Core) orderSkips() {
 		if p.Match < to && (hopeless || waited >= skipAfter) {
 			end := Point{Applied: c.log.id(to), members: c.members}
 			m := Message{Kind: Skip, Term: c.Term, Echo: peer.fence, Config: c.endOf(peer.termInDoubt), Entries: []*pb.Entry{{Data: end.AppendTo(nil)}}}
-			if c.damaged {
+			if s.damaged {
 				m.Flags = flagDamaged
 			}
 			c.send(id, m)
@@ -165,8 +170,9 @@ func (c *Core) orderSkips() {
 	}
 }
 
-func (c *Core) onSkip(from NodeID, m *Message) {
-	if len(m.Entries) != 1 || c.standsAside() || c.backlogged() || m.has(flagDamaged) && c.appliesFirst(from, m) {
+func (s *skipper) onSkip(from NodeID, m *Message) {
+	c := s.core
+	if len(m.Entries) != 1 || c.disk.standsAside() || c.backlogged() || m.has(flagDamaged) && c.appliesFirst(from, m) {
 		return
 	}
 	end, err := ParsePoint(m.Entries[0].Data)
@@ -178,9 +184,9 @@ func (c *Core) onSkip(from NodeID, m *Message) {
 	if end.Applied.Index > c.commit && !c.log.holds(end.Applied) {
 		stopped := c.Point()
 		c.rebase(end)
-		c.gap, c.filling, c.receiving = &end, c.filling || c.receiving, false
-		c.resume(stopped)
-		c.soundTo = end.Applied.Index
+		c.gap, s.filling, c.receiving = &end, s.filling || c.receiving, false
+		s.resume(stopped)
+		s.soundTo = end.Applied.Index
 		c.restartRaft()
 		c.write(c.log.last(), nil)
 	}
@@ -188,22 +194,24 @@ func (c *Core) onSkip(from NodeID, m *Message) {
 }
 
 // couldPassOn says whether this replica, which has a gap, is needed as a leader, and would find a voter to take its log.
-func (c *Core) couldPassOn() bool {
+func (s *skipper) couldPassOn() bool {
+	c := s.core
 	end := c.gap.Applied
 	return c.outranks() && slices.ContainsFunc(c.members.Electorate(), func(id NodeID) bool {
-		return id != c.opts.ID && c.here(id) && !c.peer(id).last.Before(end) && c.peer(id).last.Index >= end.Index
+		return id != c.opts.ID && c.rollCall.here(id) && !c.peer(id).last.Before(end) && c.peer(id).last.Index >= end.Index
 	})
 }
 
 // outOfReach says whether this leader has a gap, and a member lacks entries from before its end.
-func (c *Core) outOfReach(id NodeID) bool {
+func (s *skipper) outOfReach(id NodeID) bool {
+	c := s.core
 	return c.gap != nil && c.progress(id).Next <= c.log.base.Index
 }
 
 // usefulLast is the end of the log that this replica could go on from alone.
-func (c *Core) usefulLast() EntryID {
-	if c.gap != nil {
-		return c.stopped.Applied
+func (s *skipper) usefulLast() EntryID {
+	if s.core.gap != nil {
+		return s.stopped.Applied
 	}
-	return c.log.last()
+	return s.core.log.last()
 }

@@ -12,16 +12,18 @@ type succession struct {
 }
 
 // noteSuccession is called as a term ends. If its leader was lost, the replica is not ready.
-func (c *Core) noteSuccession() {
-	if c.leader != 0 && c.waitingForLog() == "" && c.waitingForVote() == "" {
-		c.succession = succession{c.now, c.Term}
+func (o *observer) noteSuccession() {
+	c := o.core
+	if c.leader != 0 && o.waitingForLog() == "" && o.waitingForVote() == "" {
+		o.succession = succession{c.now, c.Term}
 	}
 }
 
 // changingHands says whether the replica waits for nothing but the end of that change.
-func (c *Core) changingHands() bool {
-	recent := c.now-c.succeededAt < changeOfLeader && c.Term <= c.succeededTerm+1
-	unfinished := c.applied.Term <= c.succeededTerm || c.role == raft.StateLeader && !c.leading
-	sound := !c.halted && !c.stalled() && !c.receiving && !c.deferring && !c.behind()
-	return recent && unfinished && sound && c.waitingForVote() == ""
+func (o *observer) changingHands() bool {
+	c := o.core
+	recent := c.now-o.succeededAt < changeOfLeader && c.Term <= o.succeededTerm+1
+	unfinished := c.applied.Term <= o.succeededTerm || c.role == raft.StateLeader && !c.leading
+	sound := !c.halted && !c.disk.stalled() && !c.receiving && !c.applier.deferring && !o.behind()
+	return recent && unfinished && sound && o.waitingForVote() == ""
 }

@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -43,7 +41,7 @@ func (c *Core) tickLeader(heartbeat bool) {
 		c.committedAt = c.now
 	}
 	c.commits[c.now%ticks(len(c.commits))], c.ends[c.now%ticks(len(c.ends))] = c.commit, c.log.lastIndex()
-	if !c.members.Majority(c.answering) || c.deserted() {
+	if !c.members.Majority(c.rollCall.answering) || c.rollCall.deserted() {
 		c.explain(majoritySilent)
 		c.restartRaft()
 		c.helloAll() // followers that can still hear this need not wait
@@ -54,11 +52,11 @@ func (c *Core) tickLeader(heartbeat bool) {
 	} else {
 		c.quickAt = c.now
 	}
-	if c.members.Elects(c.brisk) {
+	if c.members.Elects(c.rollCall.brisk) {
 		c.briskAt = c.now
 	}
 	if heartbeat {
-		c.orderSkips()
+		c.skipper.orderSkips()
 		c.stir().Tick()
 	}
 	c.review = true
@@ -74,7 +72,7 @@ func (c *Core) onFollowerReply(from NodeID, m *Message) {
 		p.answered, p.blank = c.now, m.has(flagBlank)
 		if m.Kind == HeartbeatReply {
 			p.full, p.bridge = m.has(flagFull), m.has(flagBridge)
-			c.hearOfThird(from, m)
+			c.reserve.hearOfThird(from, m)
 		}
 		if m.Kind == HeartbeatReply || m.has(flagReject) {
 			p.termInDoubt = m.Config.Term
@@ -82,7 +80,7 @@ func (c *Core) onFollowerReply(from NodeID, m *Message) {
 		if !m.has(flagStalled) {
 			p.worked, p.served = c.now, c.now
 		}
-		c.noteWhole(from, m)
+		c.skipper.noteWhole(from, m)
 	}
 	c.mute = m.Kind == AppendReply && !m.has(flagReject)
 	c.step(from, m)
@@ -97,64 +95,11 @@ func (c *Core) onFollowerReply(from NodeID, m *Message) {
 // unless one is all that the group is meant to have.
 func (c *Core) maybeLead() {
 	alone := len(c.members.Voters) == 1 && len(c.placement().Nodes) > 1
-	if c.role == raft.StateLeader && c.applied.Term == c.Term && c.members.Votes(c.opts.ID) && !alone && c.narrow == nil && c.gap == nil && !c.leading {
+	if c.role == raft.StateLeader && c.applied.Term == c.Term && c.members.Votes(c.opts.ID) && !alone && c.voucher.narrow == nil && c.gap == nil && !c.leading {
 		c.assert(c.fencedAt != 0 && c.mark.roster.Told >= c.Term, "a leader is not fenced, or has no roster")
 		c.leading, c.review = true, true
 		c.env.Lead()
 	}
-}
-
-func (c *Core) answering(id NodeID) bool {
-	since, timeout := max(c.peer(id).answered, c.ledSince), abdicateAfter
-	if since-c.quickAt >= second { // commits were slow already: one lost packet takes longer than the timeout, and so would an election
-		timeout = patientFor
-	}
-	return id == c.opts.ID || !c.missed(id, since, timeout) && !c.outOfReach(id)
-}
-
-// deserted says that a majority of five has fallen silent together. They could elect another leader,
-// but if this one has only gone deaf, its heartbeats keep them from it.
-func (c *Core) deserted() bool {
-	return !c.members.Small() && c.members.Majority(func(id NodeID) bool {
-		since := max(c.peer(id).answered, c.ledSince)
-		return id != c.opts.ID && since-c.quickAt < second && c.now-since < abdicateAfter && c.missed(id, since, desertedAfter)
-	})
-}
-
-// confirming is answering with no allowance for slow commits or late nodes. The others may have elected
-// another by now, so a leader that still waits for them must not keep its consumers waiting too.
-func (c *Core) confirming(id NodeID) bool {
-	return id == c.opts.ID || c.now-max(c.peer(id).answered, c.ledSince) < abdicateAfter
-}
-
-// working says whether a member follows this leader just now, with a disk that takes writes.
-func (c *Core) working(id NodeID) bool {
-	if id == c.opts.ID {
-		return !c.stalled()
-	}
-	p := c.peer(id)
-	return !p.gone && p.worked >= c.ledSince && p.worked == p.answered && c.now-p.worked < leaseFor
-}
-
-// dead says whether a member should leave its vote to another.
-func (c *Core) dead(id NodeID) bool {
-	if id == c.opts.ID {
-		return false
-	}
-	p := c.peer(id)
-	return !p.gone && c.now-max(p.heard, c.ledSince) >= demoteSilent || c.now-max(p.worked, c.ledSince) >= demoteAfter
-}
-
-// current says whether a member is Trusted, whole, working, and holds what was committed lag ago.
-func (c *Core) current(id NodeID, lag ticks) bool {
-	if trust, _ := c.present(id); trust != quorum.Trusted || !c.working(id) || id != c.opts.ID && c.peer(id).gapped {
-		return false
-	}
-	then := c.commits[max(c.now-lag, c.ledSince+1)%ticks(len(c.commits))]
-	if c.now == c.ledSince {
-		then = c.commit
-	}
-	return id == c.opts.ID || c.progress(id).Match >= then
 }
 
 func (c *Core) progress(id NodeID) (found tracker.Progress) {
@@ -176,19 +121,19 @@ func (c *Core) govern() {
 		c.handOver()
 	case c.mustFence() && !c.servesFirst():
 		c.beginHandover(c.opts.ID)
-	case c.relief() != 0:
-		c.beginHandover(c.relief())
+	case c.steward.relief() != 0:
+		c.beginHandover(c.steward.relief())
 	case c.changing || c.applied.Term != c.Term:
-	case c.narrow != nil:
-		c.ratify()
+	case c.voucher.narrow != nil:
+		c.voucher.ratify()
 	case c.members.Joint():
-		if c.backed() >= c.members.id.Index {
+		if c.skipper.backed() >= c.members.id.Index {
 			c.change(pb.ConfChangeTransitionAuto)
 		}
 	case c.gap != nil:
-	case c.converge():
+	case c.steward.converge():
 	default:
-		c.beginHandover(c.betterLeader())
+		c.beginHandover(c.steward.betterLeader())
 	}
 }
 
@@ -197,76 +142,25 @@ func (c *Core) govern() {
 // it could be won by one more sync of a stalled disk.
 func (c *Core) mustFence() bool {
 	restarted := quorum.First(c.members.All, func(id NodeID) bool {
-		_, here := c.present(id)
+		_, here := c.rollCall.present(id)
 		return id != c.opts.ID && here && c.peer(id).trust == quorum.Suspect && c.peer(id).boot != c.peer(id).fence
 	})
-	return restarted != 0 && (c.members.Elects(c.present) || !c.members.Majority(c.working) && c.members.Elects(c.reachable))
+	return restarted != 0 && (c.members.Elects(c.rollCall.present) || !c.members.Majority(c.rollCall.working) && c.members.Elects(c.rollCall.reachable))
 }
 
 // servesFirst puts that election off until this one's backlog is through, if the group can do without the member meanwhile.
 // Among five, two members may return a moment apart, and reports would wait out both elections.
 func (c *Core) servesFirst() bool {
 	return !c.members.Small() && c.now-c.ledSince < second && c.members.Majority(func(id NodeID) bool {
-		trust, here := c.present(id)
+		trust, here := c.rollCall.present(id)
 		return here && trust == quorum.Trusted
 	})
-}
-
-// usable says whether another voter could take over at once.
-func (c *Core) usable(id NodeID) bool {
-	return id != c.opts.ID && c.members.Votes(id) && c.current(id, 2) && c.peer(id).flags&flagShedding == 0
-}
-
-func (c *Core) settled() bool {
-	led := c.now - c.ledSince
-	return led >= settleSlowlyFor || led >= settleFor && c.now-c.sluggishAt >= settleFor
-}
-
-// betterLeader returns the voter that should lead in place of this one, if any.
-func (c *Core) betterLeader() NodeID {
-	wanted := c.view().Wanted()
-	leave := c.shedding || c.stalled() || !slices.Contains(wanted, c.opts.ID)
-	if !leave && (c.preferred == 0 || c.preferred == c.opts.ID || !c.relieved && !c.settled()) ||
-		c.now < c.nextHandover || !c.members.Elects(c.present) || c.forbearing() {
-		return 0
-	}
-	if c.usable(c.preferred) && slices.Contains(wanted, c.preferred) {
-		return c.preferred
-	}
-	if !leave {
-		return 0
-	}
-	if n := len(wanted); n > 0 {
-		turn := int(c.opts.Spread % uint32(n))
-		if id := quorum.First(slices.Concat(wanted[turn:], wanted[:turn]), c.usable); id != 0 {
-			return id
-		}
-	}
-	// That one is leaving. A newcomer gets a moment to answer first, so that this leader can give it that vote.
-	if id := quorum.First(c.members.Voters, c.usable); id != 0 && (c.shedding && c.now-c.ledSince >= second || c.stalled()) {
-		return id
-	}
-	return c.reluctantLeader(wanted)
-}
-
-// reluctantLeader returns a voter that must lead though it would rather not, since only a successor can give this leader's vote
-// to the newcomer that is ready for it. A node that is starting sheds until it has its votes, so no other may ever come.
-// The successor may only hand back, so each term first gets time for its verdicts.
-func (c *Core) reluctantLeader(wanted []NodeID) NodeID {
-	if slices.Contains(wanted, c.opts.ID) || c.now-c.ledSince < settleSlowlyFor {
-		return 0
-	}
-	ready := quorum.Every(wanted, func(id NodeID) bool { return !c.members.Votes(id) && c.current(id, second) })
-	if c.view().Exchange(ready, []NodeID{c.opts.ID}) == (quorum.Change{}) {
-		return 0
-	}
-	return quorum.First(wanted, func(id NodeID) bool { return c.members.Votes(id) && c.current(id, 2) && !c.peer(id).full })
 }
 
 func (c *Core) beginHandover(to NodeID) {
 	if to != 0 {
 		c.successor, c.handoverEnds = to, c.now+handoverTimeout
-		if !c.shedding && !c.relieved && c.members.Elects(c.brisk) {
+		if !c.shedding && !c.relieved && c.members.Elects(c.rollCall.brisk) {
 			c.handoverEnds += c.commitTakes()
 		}
 		c.handOver()
@@ -284,20 +178,20 @@ func (c *Core) commitTakes() (waited ticks) {
 // handOver steps down once all proposals are applied and the successor holds them.
 func (c *Core) handOver() {
 	to, last := c.successor, c.log.lastIndex()
-	done, late := c.applied.Index == last || c.deferring && c.commit == last, c.now >= c.handoverEnds
+	done, late := c.applied.Index == last || c.applier.deferring && c.commit == last, c.now >= c.handoverEnds
 	switch {
-	case to == c.opts.ID && (done || late || !c.members.Majority(c.answering)):
-		c.noteSuccession()
+	case to == c.opts.ID && (done || late || !c.members.Majority(c.rollCall.answering)):
+		c.observer.noteSuccession()
 		c.restartRaft()
 		c.quietUntil, c.cause = c.now+leaseFor, memberRestarted
 		c.step(to, &Message{Kind: TimeoutNow, Term: c.Term})
-	case to != c.opts.ID && (done && c.progress(to).Match == last || late && (c.shedding || c.relieved) && c.working(to)):
+	case to != c.opts.ID && (done && c.progress(to).Match == last || late && (c.shedding || c.relieved) && c.rollCall.working(to)):
 		// One that must go does not wait out a slow link: what it has sent arrives first.
 		c.stir().Tick() // the successor learns of the last commit
 		c.drain()
 		c.explain(handoverCause(c))
 		c.send(to, Message{Kind: TimeoutNow, Term: c.Term})
-		c.noteSuccession()
+		c.observer.noteSuccession()
 		c.restartRaft()
 		c.quietUntil = c.now + leaseFor
 	case late:
@@ -328,12 +222,12 @@ func (c *Core) SnapshotSent(to NodeID, ok bool) {
 func (c *Core) Retains() (at Position, ok bool) {
 	l := &c.log
 	oldest := l.lastIndex()
-	for _, index := range []uint64{c.mark.backed, c.soundTo} {
-		if c.maySkip && index >= l.base.Index { // a follower may have to lead at any moment
+	for _, index := range []uint64{c.mark.backed, c.skipper.soundTo} {
+		if c.skipper.maySkip && index >= l.base.Index { // a follower may have to lead at any moment
 			oldest = min(oldest, index)
 		}
 	}
-	if c.keepsLastCopy() {
+	if c.skipper.keepsLastCopy() {
 		oldest = l.base.Index
 	}
 	if c.role == raft.StateLeader {

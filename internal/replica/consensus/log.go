@@ -140,7 +140,7 @@ func (s storage) Term(index uint64) (uint64, error) {
 
 // Snapshot only has to name an index: the state travels on a stream of its own.
 func (s storage) Snapshot() (*pb.Snapshot, error) {
-	if s.gap != nil || s.loading {
+	if s.gap != nil || s.applier.loading {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
 	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(s.applied.Index), Term: new(s.applied.Term)}}, nil

@@ -211,7 +211,7 @@ func (c *Core) intactBesideVoters() bool {
 		if id == c.opts.ID || !c.members.Votes(id) {
 			return false
 		}
-		_, here := c.reachable(id)
+		_, here := c.rollCall.reachable(id)
 		return here && c.peer(id).doubts
 	})
 }

@@ -65,13 +65,13 @@ func mustUnmarshal[M proto.Message](e *pb.Entry, m M) M {
 }
 
 func (c *Core) applyDecree(e *pb.Entry) {
-	c.members, c.narrow = newMembership(idOf(e), mustUnmarshal(e, new(pb.ConfState))), nil
-	c.convened = nil
+	c.members, c.voucher.narrow = newMembership(idOf(e), mustUnmarshal(e, new(pb.ConfState))), nil
+	c.survivor.convened = nil
 	c.restartRaft()
 }
 
 func (c *Core) applyChange(e *pb.Entry) {
-	heir := quorum.First(c.members.Voters, func(id NodeID) bool { return c.role == raft.StateLeader && c.usable(id) })
+	heir := quorum.First(c.members.Voters, func(id NodeID) bool { return c.role == raft.StateLeader && c.rollCall.usable(id) })
 	before, most := c.members.All, max(quorum.MaxSize, len(c.members.Voters)) // survivors may have been more
 	c.members = newMembership(idOf(e), c.stir().ApplyConfChange(mustUnmarshal(e, new(pb.ConfChangeV2))))
 	c.assert(len(c.members.Voters) > 0 && len(c.members.Voters) <= most, "a group has no voters, or too many")

@@ -30,7 +30,7 @@ func (c *Core) Beget(era, salt uint64) Birth {
 	if era > 0 {
 		id.Term = max(id.Term, firstTerm(era, salt))
 	}
-	return Birth{Point{Applied: id, members: newMembership(id, c.Point().members.conf)}, c.witnessed(), c.vouchEnds != 0, c.birthMark(id)}
+	return Birth{Point{Applied: id, members: newMembership(id, c.Point().members.conf)}, c.witnessed(), c.voucher.vouchEnds != 0, c.birthMark(id)}
 }
 
 // birthMark returns the mark of a child that has promised nothing. The child's rosters name any life that it has had elsewhere,

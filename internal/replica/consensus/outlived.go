@@ -37,7 +37,7 @@ func (c *Core) startOver(lost bool) {
 	}
 	c.drain()
 	c.boot, c.trust, c.fencedAt, c.confirmed = c.newBoot(), quorum.Suspect, 0, false
-	c.held, c.vouchEnds = nil, 0
+	c.held, c.voucher.vouchEnds = nil, 0
 	c.disown(lost)
 	c.restartRaft()
 	c.helloAll()

@@ -11,7 +11,7 @@ import (
 
 // needsThird says whether a blank vote cannot elect this replica yet.
 func (c *Core) needsThird() bool {
-	if c.convenes() || c.members.Joint() || len(c.members.Voters) != 2 || len(c.members.Learners) == 0 {
+	if c.survivor.convenes() || c.members.Joint() || len(c.members.Voters) != 2 || len(c.members.Learners) == 0 {
 		return false
 	}
 	heard := slices.ContainsFunc(c.members.Learners, func(id NodeID) bool { return c.peer(id).greeted != 0 })
@@ -28,7 +28,7 @@ func (c *Core) outdatedBy(id NodeID) bool {
 
 // awaitsThird says whether that holds the group up.
 func (c *Core) awaitsThird() bool {
-	return c.needsThird() && len(quorum.Every(c.members.Voters, c.hasLog)) == 1
+	return c.needsThird() && len(quorum.Every(c.members.Voters, c.rollCall.hasLog)) == 1
 }
 
 // knowsLaterMembers says whether a peer has applied a change of membership that this replica's log lacks.

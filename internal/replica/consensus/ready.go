@@ -57,7 +57,7 @@ func (c *Core) drain() {
 		c.committed = c.commit
 		if rd.HardState != nil {
 			if rd.GetTerm() > c.Term {
-				c.noteSuccession()
+				c.observer.noteSuccession()
 			}
 			c.assert(rd.GetCommit() >= c.commit, "the commit index fell")
 			c.Term, c.Vote, c.commit = rd.GetTerm(), NodeID(rd.GetVote()), rd.GetCommit()
@@ -73,8 +73,8 @@ func (c *Core) drain() {
 			case pb.MsgStorageAppend:
 				c.store(m, c.Promises != before)
 			case pb.MsgStorageApply:
-				c.unapplied = append(c.unapplied, m)
-				c.applyWhatFits()
+				c.applier.unapplied = append(c.applier.unapplied, m)
+				c.applier.applyWhatFits()
 			default:
 				c.forward(m)
 			}
@@ -87,11 +87,11 @@ func (c *Core) become(role raft.StateType, leader NodeID) {
 	was := c.role
 	c.role, c.leader = role, leader
 	if leader != 0 && leader != c.lastLeader {
-		c.choke = choke{clearAt: c.now}
+		c.steward.choke = choke{clearAt: c.now}
 	}
 	if leader != 0 {
-		c.lastLeader, c.ledTerm, c.failures, c.forceAt = leader, c.Term, 0, 0
-		c.outranked, c.gathering = nil, gathering{}
+		c.lastLeader, c.ledTerm, c.failures, c.survivor.forceAt = leader, c.Term, 0, 0
+		c.outranked, c.fetcher.gathering = nil, gathering{}
 	}
 	switch {
 	case role == raft.StateLeader && was != role:
@@ -122,8 +122,8 @@ func (c *Core) forward(r *pb.Message) {
 		c.offer(to, m)
 		return
 	case m.Kind == Heartbeat:
-		m.Hint, m.Config, m.Log.Index = c.commit, c.members.id, c.backed()
-		c.tellOfThird(to, &m)
+		m.Hint, m.Config, m.Log.Index = c.commit, c.members.id, c.skipper.backed()
+		c.reserve.tellOfThird(to, &m)
 		if c.spares(to) {
 			m.Flags |= flagSpared
 		}
@@ -131,14 +131,14 @@ func (c *Core) forward(r *pb.Message) {
 		if c.blank() || c.log.lastIndex() == 0 && c.promising() {
 			m.Flags |= flagBlank
 		}
-		if c.sparing() {
+		if c.disk.sparing() {
 			m.Flags |= flagFull
 		}
-		if c.bridges(to) {
+		if c.reserve.bridges(to) {
 			m.Flags |= flagBridge
 		}
-		c.describeGap(&m)
-		c.tellOfThird(to, &m)
+		c.skipper.describeGap(&m)
+		c.reserve.tellOfThird(to, &m)
 	case m.Kind == Append && len(m.Entries) == 0 && c.mute:
 		return
 	case m.Kind == Append && payloadBytes(m.Entries) > bulkBytes && c.repeatsProbe(to, m.Log):
@@ -268,7 +268,7 @@ func (c *Core) Durable(end Position) {
 		c.drain()
 	}
 	c.held = slices.Delete(c.held, 0, n)
-	c.log.evict(c.opts.TailBytes, c.evictable(), c.durable)
+	c.log.evict(c.opts.TailBytes, c.applier.evictable(), c.durable)
 	if c.role == raft.StateFollower {
 		c.maybeCampaign()
 	}
@@ -277,8 +277,8 @@ func (c *Core) Durable(end Position) {
 
 func (c *Core) apply(m *pb.Message) {
 	for _, e := range m.Entries {
-		if c.narrow != nil && e.GetType() == pb.EntryConfChangeV2 {
-			c.unwiden()
+		if c.voucher.narrow != nil && e.GetType() == pb.EntryConfChangeV2 {
+			c.voucher.unwiden()
 			return // Raft starts again from before it, on the membership that it changes
 		}
 		c.assert(e.GetIndex() == c.applied.Index+1 && e.GetTerm() >= c.applied.Term, "entries are applied out of order")
@@ -310,7 +310,7 @@ func (c *Core) apply(m *pb.Message) {
 // needs no earlier record. It must not be called while a snapshot is being received.
 func (c *Core) Checkpoint() (Point, Position, error) {
 	c.Flush()
-	if c.deferring || c.gap != nil && c.leader != 0 && !c.sparing() { // that gap will soon be filled
+	if c.applier.deferring || c.gap != nil && c.leader != 0 && !c.disk.sparing() { // that gap will soon be filled
 		return Point{}, 0, ErrDeferring
 	}
 	from, _ := c.resumes(c.Point())
@@ -328,7 +328,7 @@ var ErrTooLong = errors.New("the entries are too many for one record")
 // no earlier record. It does nothing if they are not all there, and fails if they take more than so many bytes.
 func (c *Core) Restate(after EntryID, most uint64) (at Position, done bool, err error) {
 	c.Flush()
-	if c.gap != nil || c.deferring || !c.log.holds(after) {
+	if c.gap != nil || c.applier.deferring || !c.log.holds(after) {
 		return 0, false, nil
 	}
 	entries, err := storage{c}.Entries(after.Index+1, c.log.lastIndex()+1, most)
@@ -347,8 +347,8 @@ func (c *Core) Restate(after EntryID, most uint64) (at Position, done bool, err 
 // Point returns where the machine stands.
 func (c *Core) Point() Point {
 	if c.gap != nil {
-		return c.stopped
+		return c.skipper.stopped
 	}
-	p := Point{Applied: c.applied, members: *cmp.Or(c.narrow, &c.members), termEnds: c.termEnds}
+	p := Point{Applied: c.applied, members: *cmp.Or(c.voucher.narrow, &c.members), termEnds: c.termEnds}
 	return p
 }

@@ -38,43 +38,45 @@ const (
 )
 
 // noteBacklog begins or ends a replay.
-func (c *Core) noteBacklog() {
+func (a *applier) noteBacklog() {
+	c := a.core
 	few := uint64(fewInService)
 	if c.trust != quorum.Trusted {
 		few = fewAtStart
 	}
 	switch far := max(c.commit, c.leaderCommit) > c.applied.Index+few; {
-	case c.gap != nil, c.applied.Index >= c.commit && !c.loading:
-		c.replaying = false
-	case c.loading, far && c.role != raft.StateLeader:
-		c.replaying, c.deferring = true, true
+	case c.gap != nil, c.applied.Index >= c.commit && !a.loading:
+		a.replaying = false
+	case a.loading, far && c.role != raft.StateLeader:
+		a.replaying, a.deferring = true, true
 	}
 }
 
 // Loaded says that the machine has reached the point that New was given. See Options.Loading.
 func (c *Core) Loaded() {
-	c.loading = false
-	c.noteBacklog()
+	c.applier.loading = false
+	c.applier.noteBacklog()
 }
 
 // replaysFirst says whether a campaign must wait.
-func (c *Core) replaysFirst() bool {
+func (a *applier) replaysFirst() bool {
+	c := a.core
 	if c.gap != nil {
-		return !c.couldPassOn()
+		return !c.skipper.couldPassOn()
 	}
-	return c.replaying && (!c.outranks() || c.awaitedFor < passOnAfter && (c.loading || !c.env.Backlogged()))
+	return a.replaying && (!c.outranks() || a.awaitedFor < passOnAfter && (a.loading || !c.env.Backlogged()))
 }
 
-func (c *Core) tickReplay() {
-	if c.awaitedFor++; !c.outranks() {
-		c.awaitedFor = 0
+func (a *applier) tickReplay() {
+	if a.awaitedFor++; !a.core.outranks() {
+		a.awaitedFor = 0
 	}
 }
 
 // Urgency says whether to load the machine or call Replay, and for which group first.
 func (c *Core) Urgency() Urgency {
 	const meeting = 2 // ticks in which the node starts its other groups, and they hear of their leaders
-	if c.loading && !c.halted && c.now < c.startedAt+meeting || !c.loading && (!c.replaying || c.halted || c.receiving || c.env.Backlogged()) {
+	if c.applier.loading && !c.halted && c.now < c.startedAt+meeting || !c.applier.loading && (!c.applier.replaying || c.halted || c.receiving || c.env.Backlogged()) {
 		return NoReplay
 	}
 	switch rank := slices.Index(c.placement().Nodes, c.opts.ID); {
@@ -90,12 +92,12 @@ func (c *Core) Urgency() Urgency {
 
 // Replay applies about a message's worth of entries.
 func (c *Core) Replay() {
-	if c.halted || c.loading {
+	if c.halted || c.applier.loading {
 		return
 	}
 	c.Flush()
-	c.apportioned = len(c.unapplied)
-	c.applyWhatFits()
-	c.apportioned = 0
+	c.applier.apportioned = len(c.applier.unapplied)
+	c.applier.applyWhatFits()
+	c.applier.apportioned = 0
 	c.Flush()
 }

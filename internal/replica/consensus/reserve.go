@@ -17,8 +17,15 @@ import (
 // inTouchFor outlasts one lost greeting.
 const inTouchFor = 5 * second / 2
 
+type reserve struct {
+	core *Core
+	// absentee is as last kept.
+	absentee Absentee
+}
+
 // bridges says whether every voter but the leader answers this follower, with a disk that takes writes.
-func (c *Core) bridges(leader NodeID) bool {
+func (r *reserve) bridges(leader NodeID) bool {
+	c := r.core
 	return !slices.ContainsFunc(c.members.Voters, func(id NodeID) bool {
 		p := c.peer(id)
 		return id != leader && id != c.opts.ID && (p.gone || c.now-p.echoed >= inTouchFor || p.flags&flagStalled != 0)
@@ -26,9 +33,10 @@ func (c *Core) bridges(leader NodeID) bool {
 }
 
 // forfeits says whether a dead voter should lose its vote, although nobody takes its place.
-func (c *Core) forfeits(id NodeID) bool {
+func (r *reserve) forfeits(id NodeID) bool {
+	c := r.core
 	p := c.peer(id)
-	if c.inReserve(id) {
+	if r.inReserve(id) {
 		p.served = c.now
 		return false
 	}
@@ -51,8 +59,9 @@ func (a Absentee) node() NodeID { return NodeID(a) }
 func (a Absentee) away() ticks { return ticks(a &^ fromEarlierProcess >> 32) }
 
 // tellOfThird adds to a heartbeat, or its reply, for how long the remaining voter has not served. A restart then does not set that time back.
-func (c *Core) tellOfThird(to NodeID, m *Message) {
-	id := c.third(to)
+func (r *reserve) tellOfThird(to NodeID, m *Message) {
+	c := r.core
+	id := r.third(to)
 	if p := c.peers[id]; p != nil && p.served != 0 {
 		m.Log.Term = uint64(absentee(id, c.now-p.served))
 	} else if id != 0 && id == c.opts.Absentee.node() {
@@ -61,8 +70,9 @@ func (c *Core) tellOfThird(to NodeID, m *Message) {
 }
 
 // hearOfThird takes that in. A leader that has a time keeps it, or each round trip would make it later.
-func (c *Core) hearOfThird(from NodeID, m *Message) {
-	id := c.third(from)
+func (r *reserve) hearOfThird(from NodeID, m *Message) {
+	c := r.core
+	id := r.third(from)
 	if id == 0 {
 		return
 	}
@@ -76,25 +86,27 @@ func (c *Core) hearOfThird(from NodeID, m *Message) {
 }
 
 // keepAbsentee leaves word for the next process of the voter that has been away longest.
-func (c *Core) keepAbsentee() {
+func (r *reserve) keepAbsentee() {
+	c := r.core
 	var longest Absentee
 	for _, id := range c.members.Voters {
 		if p := c.peers[id]; p == nil || p.served == 0 {
-			if id == c.absentee.node() {
+			if id == r.absentee.node() {
 				return // nobody has told this process more
 			}
 		} else if away := c.now - p.served; away >= inTouchFor {
 			longest = max(longest, absentee(id, away))
 		}
 	}
-	if longest != c.absentee {
-		c.absentee = longest
+	if longest != r.absentee {
+		r.absentee = longest
 		c.env.KeepAbsentee(longest)
 	}
 }
 
 // third returns the voter beside this replica and another voter, if there is just one. Only a group of three demotes it.
-func (c *Core) third(other NodeID) NodeID {
+func (r *reserve) third(other NodeID) NodeID {
+	c := r.core
 	if !c.members.Small() || !c.members.Votes(other) || !c.members.Votes(c.opts.ID) {
 		return 0
 	}
@@ -108,7 +120,8 @@ func (p *peer) noteService(m *Message, now ticks) {
 }
 
 // inReserve says whether a voter only spares its full disk, or only its link to this leader is cut.
-func (c *Core) inReserve(id NodeID) bool {
+func (r *reserve) inReserve(id NodeID) bool {
+	c := r.core
 	p := c.peer(id)
 	sparing := p.full && c.now-p.answered < inTouchFor && c.now-p.lagged >= slowFor
 	return sparing || slices.ContainsFunc(c.members.Voters, func(other NodeID) bool { return other != id && c.peer(other).bridge })

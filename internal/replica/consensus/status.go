@@ -41,6 +41,23 @@ type Status struct {
 	Vouchable bool
 }
 
+// observer tells what the replica waits for. No rule of the core may depend on it.
+type observer struct {
+	core *Core
+	// owed is what the leader had committed at owedAt, until this replica has applied it.
+	owed    uint64
+	owedAt  ticks
+	absence absence
+	succession
+}
+
+func (o *observer) tick() {
+	if c := o.core; c.applied.Index >= min(o.owed, c.leaderCommit) { // a Force may have set the commit index back
+		o.owed, o.owedAt = c.leaderCommit, c.now
+	}
+	o.tickAbsence()
+}
+
 // Leader returns the known leader, or 0, and whether the machine leads.
 func (c *Core) Leader() (NodeID, bool) { return c.leader, c.leading }
 
@@ -53,76 +70,80 @@ func (c *Core) Status() Status {
 	s := Status{
 		Leader: c.leader, Leading: c.leading, Term: c.Term, Commit: c.commit, Applied: c.Point().Applied.Index,
 		LastIndex: last.Index, LastTerm: last.Term, Lineage: Lineage(c.Term),
-		Voters: m.Voters, Learners: m.Learners, Trusted: c.trust == quorum.Trusted, Gap: c.gap != nil, Vouchable: c.vouchable(),
-		Removed: !slices.Contains(c.placed.Nodes, c.opts.ID) && (c.outsider || c.leader == 0 && !c.replaying && len(m.All) > 0 && !m.Has(c.opts.ID)),
+		Voters: m.Voters, Learners: m.Learners, Trusted: c.trust == quorum.Trusted, Gap: c.gap != nil, Vouchable: c.voucher.vouchable(),
+		Removed: !slices.Contains(c.placed.Nodes, c.opts.ID) && (c.outsider || c.leader == 0 && !c.applier.replaying && len(m.All) > 0 && !m.Has(c.opts.ID)),
 	}
-	s.Outpaced = c.outpaced()
+	s.Outpaced = c.observer.outpaced()
 	if m.Joint() {
 		s.Voters = m.Electorate()
 	}
 	s.Waiting = "removed from the group"
 	if !s.Removed {
-		s.Waiting = c.waitingForLog()
+		s.Waiting = c.observer.waitingForLog()
 	}
 	if s.Waiting == "" {
-		s.Current, s.Informed, s.Waiting = true, c.absence.over || c.leading, c.waitingForVote()
+		s.Current, s.Informed, s.Waiting = true, c.observer.absence.over || c.leading, c.observer.waitingForVote()
 	}
 	s.Ready = s.Waiting == ""
-	if !s.Ready && !s.Removed && c.changingHands() {
+	if !s.Ready && !s.Removed && c.observer.changingHands() {
 		s.Outgoing = c.lastLeader
 	}
 	return s
 }
 
-func (c *Core) waitingForLog() string {
+func (o *observer) waitingForLog() string {
+	c := o.core
 	switch {
 	case c.halted:
 		return "discarding this replica's data, to rebuild it from the others"
-	case c.standsAside() && !c.full:
+	case c.disk.standsAside() && !c.disk.full:
 		return "taking no entries, until this node's slow disk has shortened its log"
-	case c.standsAside():
+	case c.disk.standsAside():
 		return "waiting for room on this node's disk"
-	case c.stalled():
+	case c.disk.stalled():
 		return "waiting for this node's disk to take writes"
 	case c.receiving:
 		return "receiving a snapshot"
 	case c.gap != nil && c.leader != 0:
 		return "storing new entries, and waiting for a snapshot of those that it skipped"
-	case c.replaying && c.leader == 0:
+	case c.applier.replaying && c.leader == 0:
 		return "replaying this replica's log"
-	case c.replaying && !c.slow:
+	case c.applier.replaying && !c.disk.slow:
 		return fmt.Sprintf("catching up from node %d", c.leader)
 	case c.leader == 0:
-		return c.waitingForLeader()
-	case c.deferring && (c.role == raft.StateLeader || c.behind()):
+		return o.waitingForLeader()
+	case c.applier.deferring && (c.role == raft.StateLeader || o.behind()):
 		return "waiting for this node's slow disk to take the feeds"
 	case c.role == raft.StateLeader && c.applied.Term == c.Term && !c.leading:
 		return "waiting for a second copy on " + nodes(c.acquaintances(), "or")
-	case c.role == raft.StateLeader && (!c.leading || !c.members.Majority(c.confirming)):
+	case c.role == raft.StateLeader && (!c.leading || !c.members.Majority(c.rollCall.confirming)):
 		return "waiting for a majority to confirm this leader"
-	case c.trust != quorum.Trusted || c.applied.Term != c.Term || c.role != raft.StateLeader && c.behind():
+	case c.trust != quorum.Trusted || c.applied.Term != c.Term || c.role != raft.StateLeader && o.behind():
 		return fmt.Sprintf("catching up from node %d", c.leader)
 	}
 	return ""
 }
 
 // outpaced says whether this replica is a second behind a sound leader, or on a node so slow that it may be at any moment.
-func (c *Core) outpaced() bool {
+func (o *observer) outpaced() bool {
+	c := o.core
 	if c.role != raft.StateFollower || c.leader == 0 || c.peer(c.leader).flags&flagShedding != 0 {
 		return false
 	}
-	return c.relieved || c.slow && c.shedding || c.applied.Index < c.owed && c.now-c.owedAt > second
+	return c.relieved || c.disk.slow && c.shedding || c.applied.Index < o.owed && c.now-o.owedAt > second
 }
 
 // farBehind is how many committed entries a Current follower may lack.
 const farBehind = 256
 
 // behind says whether a follower lacks many committed entries, or has lacked some for long.
-func (c *Core) behind() bool {
-	return c.applied.Index+farBehind < c.leaderCommit || c.applied.Index < c.owed && c.now-c.owedAt > behindAfter
+func (o *observer) behind() bool {
+	c := o.core
+	return c.applied.Index+farBehind < c.leaderCommit || c.applied.Index < o.owed && c.now-o.owedAt > behindAfter
 }
 
-func (c *Core) waitingForVote() string {
+func (o *observer) waitingForVote() string {
+	c := o.core
 	m, self := &c.members, c.opts.ID
 	switch {
 	case !m.Has(self) || slices.Contains(c.placement().Voters(), self) && !slices.Contains(m.Voters, self):
@@ -134,7 +155,8 @@ func (c *Core) waitingForVote() string {
 	return ""
 }
 
-func (c *Core) waitingForLeader() string {
+func (o *observer) waitingForLeader() string {
+	c := o.core
 	m := &c.members
 	if c.shelf != nil {
 		return "this replica is empty, since its checkpoint or tables are missing or damaged: it keeps its log until a leader fills it, or until you put them back and restart the node"
@@ -148,15 +170,15 @@ func (c *Core) waitingForLeader() string {
 	if c.stranded() {
 		return fmt.Sprintf("waiting for loss to be accepted again: node %d restarted while it held the only copy", c.opts.ID)
 	}
-	if empty := slices.DeleteFunc(m.Electorate(), c.hasLog); len(empty) > m.Blanks() {
+	if empty := slices.DeleteFunc(m.Electorate(), c.rollCall.hasLog); len(empty) > m.Blanks() {
 		return fmt.Sprintf("waiting for a node with a newer log, or for loss to be accepted: %s are empty", nodes(empty, "and"))
 	}
 	voters := m.Electorate()
-	missing := nodes(slices.DeleteFunc(slices.Clone(voters), c.here), "and")
-	if ahead := c.outvoted(); ahead != 0 {
+	missing := nodes(slices.DeleteFunc(slices.Clone(voters), c.rollCall.here), "and")
+	if ahead := c.voucher.outvoted(); ahead != 0 {
 		return fmt.Sprintf("waiting for %s, or for node %d to win an election: the voters changed while this replica was away", missing, ahead)
 	}
-	if c.gap != nil && missing != "" && m.Elects(c.present) && !c.couldPassOn() {
+	if c.gap != nil && missing != "" && m.Elects(c.rollCall.present) && !c.skipper.couldPassOn() {
 		return fmt.Sprintf("waiting for %s, or for another node to win an election: this replica skipped some entries", missing)
 	}
 	if c.awaitsThird() && c.outdated() {
@@ -166,20 +188,15 @@ func (c *Core) waitingForLeader() string {
 		return fmt.Sprintf("waiting for %s: node %d restarted beside an empty voter, and cannot know that no acknowledged write is missing",
 			nodes(m.Learners, "or"), c.opts.ID)
 	}
-	if m.Elects(c.present) {
+	if m.Elects(c.rollCall.present) {
 		return "electing a leader"
 	}
-	if !m.Majority(c.here) {
+	if !m.Majority(c.rollCall.here) {
 		return fmt.Sprintf("waiting for %s: too few of the voters (%s) are reachable", missing, nodes(voters, "and"))
 	}
-	restarted := slices.DeleteFunc(voters, func(id NodeID) bool { s, ok := c.present(id); return !ok || s == quorum.Trusted })
+	restarted := slices.DeleteFunc(voters, func(id NodeID) bool { s, ok := c.rollCall.present(id); return !ok || s == quorum.Trusted })
 	return fmt.Sprintf("waiting for %s: %s restarted, and cannot know that no acknowledged write is missing",
 		missing, nodes(restarted, "and"))
-}
-
-// hasLog is false only for a peer that has just said that its log is empty.
-func (c *Core) hasLog(id NodeID) bool {
-	return id == c.opts.ID || c.now-c.peer(id).greeted >= second || c.peer(id).last.Index > 0
 }
 
 // nodes writes a list such as "node 1 and node 3".

@@ -30,6 +30,14 @@ const (
 	yieldFor = 3 * gatherFor
 )
 
+type fetcher struct {
+	core *Core
+	// borrowsUntil is when it stops fetching entries from another that has a gap.
+	borrowsUntil ticks
+	gathering
+}
+
+// gathering begins afresh with each Force.
 type gathering struct {
 	source NodeID
 	// shared is the last entry that both logs are known to have.
@@ -58,44 +66,47 @@ const (
 )
 
 // gather should be called at each tick.
-func (c *Core) gather() gathered {
-	if c.source == 0 {
-		c.shared, c.askedAt, c.answeredAt, c.slack = c.commit, nil, c.now, 0
-		c.source = quorum.First(c.known(), func(id NodeID) bool {
-			return c.offersEntries(id) && !slices.Contains(c.exhausted, id)
+func (f *fetcher) gather() gathered {
+	c := f.core
+	if f.source == 0 {
+		f.shared, f.askedAt, f.answeredAt, f.slack = c.commit, nil, c.now, 0
+		f.source = quorum.First(c.known(), func(id NodeID) bool {
+			return f.offersEntries(id) && !slices.Contains(f.exhausted, id)
 		})
 	}
 	switch {
-	case c.source == 0:
+	case f.source == 0:
 		return gatheredAll
 	case len(c.unsynced) > 0:
-		c.answeredAt = c.now
-	case c.now-c.answeredAt >= gatherFor && !c.offersEntries(c.source):
-		c.source = 0
+		f.answeredAt = c.now
+	case c.now-f.answeredAt >= gatherFor && !f.offersEntries(f.source):
+		f.source = 0
 		return sourceSilent
-	case c.askedAt == nil || c.now-c.askedAt[len(c.askedAt)-1] >= fetchAgainAfter+c.slack:
-		if c.askedAt != nil {
-			c.slack = 2*c.slack + fetchAgainAfter
+	case f.askedAt == nil || c.now-f.askedAt[len(f.askedAt)-1] >= fetchAgainAfter+f.slack:
+		if f.askedAt != nil {
+			f.slack = 2*f.slack + fetchAgainAfter
 		}
-		try := Flags(min(len(c.askedAt)*int(flagTry), int(flagsTry)))
-		c.askedAt = append(c.askedAt, c.now)
-		c.send(c.source, Message{Kind: Fetch, Flags: try, Term: c.Term, Hint: c.shared, Config: EntryID{Term: c.termInDoubt()}})
+		try := Flags(min(len(f.askedAt)*int(flagTry), int(flagsTry)))
+		f.askedAt = append(f.askedAt, c.now)
+		c.send(f.source, Message{Kind: Fetch, Flags: try, Term: c.Term, Hint: f.shared, Config: EntryID{Term: c.termInDoubt()}})
 	}
 	return gatheredSome
 }
 
 // offersEntries allows for greetings that wait behind the entries which other groups are fetching.
-func (c *Core) offersEntries(id NodeID) bool {
+func (f *fetcher) offersEntries(id NodeID) bool {
+	c := f.core
 	return c.peer(id).lends && c.now-c.peer(id).greeted < gatherFor
 }
 
 // awaitsFetch says whether this replica yields, and a sound survivor may yet fetch the rest of its log.
-func (c *Core) awaitsFetch() bool {
-	return c.yields && c.now-c.lentAt < yieldFor && c.soundSurvivor() != 0
+func (f *fetcher) awaitsFetch() bool {
+	return f.yields && f.core.now-f.lentAt < yieldFor && f.soundSurvivor() != 0
 }
 
 // soundSurvivor returns one that could fetch the rest of this replica's log, or 0.
-func (c *Core) soundSurvivor() NodeID {
+func (f *fetcher) soundSurvivor() NodeID {
+	c := f.core
 	return quorum.First(c.known(), func(id NodeID) bool {
 		p := c.peer(id)
 		return !p.lends && c.now-p.greeted < gatherFor && p.last.Index > 0 && !p.last.Before(c.log.base)
@@ -104,50 +115,55 @@ func (c *Core) soundSurvivor() NodeID {
 
 // watchSoundSurvivor returns false once the one that this replica yields to has gone.
 // The time for its fetch does not run out while it is silent, or its disk takes no writes.
-func (c *Core) watchSoundSurvivor() bool {
-	id := c.soundSurvivor()
+func (f *fetcher) watchSoundSurvivor() bool {
+	c := f.core
+	id := f.soundSurvivor()
 	if id == 0 {
-		return c.awaited == 0 || c.now-c.peer(c.awaited).greeted < gatherFor
+		return f.awaited == 0 || c.now-c.peer(f.awaited).greeted < gatherFor
 	}
-	c.awaited = id
+	f.awaited = id
 	if p := c.peer(id); p.flags&flagStalled != 0 || c.now-p.greeted >= gatherFor/2 {
-		c.lentAt = c.now
+		f.lentAt = c.now
 	}
 	return true
 }
 
-func (c *Core) tickFormerMember() {
-	if !c.outsider || c.forceAt != 0 || c.gap != nil || c.log.lastIndex() == 0 {
+func (f *fetcher) tickFormerMember() {
+	c := f.core
+	if !c.outsider || c.survivor.forceAt != 0 || c.gap != nil || c.log.lastIndex() == 0 {
 		return
 	}
 	if slices.ContainsFunc(c.known(), func(id NodeID) bool { return c.peer(id).lends && c.commit < c.peer(id).config.Index }) {
-		c.gather()
+		f.gather()
 	}
 }
 
 // beginBorrowing follows a snapshot that did not arrive.
-func (c *Core) beginBorrowing() {
-	if c.forceAt == 0 && slices.ContainsFunc(c.known(), c.offersEntries) {
-		c.borrowsUntil, c.source, c.exhausted = c.now+gatherFor, 0, nil
+func (f *fetcher) beginBorrowing() {
+	c := f.core
+	if c.survivor.forceAt == 0 && slices.ContainsFunc(c.known(), f.offersEntries) {
+		f.borrowsUntil, f.source, f.exhausted = c.now+gatherFor, 0, nil
 	}
 }
 
 // borrows says whether the replica takes no snapshot meanwhile, since it could store nothing during one.
-func (c *Core) borrows() bool {
-	return c.now < c.borrowsUntil && c.forceAt == 0 && c.gap == nil && !c.standsAside()
+func (f *fetcher) borrows() bool {
+	c := f.core
+	return c.now < f.borrowsUntil && c.survivor.forceAt == 0 && c.gap == nil && !c.disk.standsAside()
 }
 
-func (c *Core) tickBorrowing() {
-	if c.borrows() && c.gather() != gatheredSome {
-		c.borrowsUntil = 0
+func (f *fetcher) tickBorrowing() {
+	if f.borrows() && f.gather() != gatheredSome {
+		f.borrowsUntil = 0
 	}
 }
 
-func (c *Core) onFetch(from NodeID, m *Message) {
+func (f *fetcher) onFetch(from NodeID, m *Message) {
+	c := f.core
 	after := min(max(m.Hint, c.log.base.Index), c.log.lastIndex())
 	entries, _ := storage{c}.Entries(after+1, c.log.lastIndex()+1, maxAppendBytes) // if they cannot be read, it has no more to give
 	if len(entries) > 0 {
-		c.lentAt = c.now
+		f.lentAt = c.now
 	}
 	c.send(from, Message{
 		Kind: FetchReply, Flags: m.Flags & flagsTry, Term: c.Term, Echo: m.Boot, Hint: m.Hint, Config: c.endOf(m.Config.Term),
@@ -156,30 +172,32 @@ func (c *Core) onFetch(from NodeID, m *Message) {
 }
 
 // onFetchReply waits for the disk, so that all is stored here before a new lineage has the source drop its log.
-func (c *Core) onFetchReply(from NodeID, m *Message) {
-	if from != c.source || m.Echo != c.boot || m.Hint != c.shared || c.receiving || c.gap != nil || len(c.unsynced) > 0 {
+func (f *fetcher) onFetchReply(from NodeID, m *Message) {
+	c := f.core
+	if from != f.source || m.Echo != c.boot || m.Hint != f.shared || c.receiving || c.gap != nil || len(c.unsynced) > 0 {
 		return
 	}
 	if commit := c.committedBy(m.Config); commit > c.commit {
 		c.commit = commit
 		c.restartRaft()
 	}
-	if len(m.Entries) > 0 && c.log.holds(m.Log) && c.join(m.Log, m.Entries, m.Commit) {
-		if try := int(m.Flags & flagsTry / flagTry); try < len(c.askedAt) {
-			c.slack = 2 * (c.now - c.askedAt[try])
+	if len(m.Entries) > 0 && c.log.holds(m.Log) && f.join(m.Log, m.Entries, m.Commit) {
+		if try := int(m.Flags & flagsTry / flagTry); try < len(f.askedAt) {
+			f.slack = 2 * (c.now - f.askedAt[try])
 		}
-		c.shared, c.askedAt, c.answeredAt = m.Log.Index+uint64(len(m.Entries)), nil, c.now
+		f.shared, f.askedAt, f.answeredAt = m.Log.Index+uint64(len(m.Entries)), nil, c.now
 	} else {
-		c.source, c.exhausted = 0, append(c.exhausted, from)
-		if c.reached == nil {
-			c.reached = map[NodeID]EntryID{}
+		f.source, f.exhausted = 0, append(f.exhausted, from)
+		if f.reached == nil {
+			f.reached = map[NodeID]EntryID{}
 		}
-		c.reached[from] = m.Log
+		f.reached[from] = m.Log
 	}
 }
 
 // join stores the entries that follow prev in a log which is committed so far. It returns false if they may not replace this log's.
-func (c *Core) join(prev EntryID, entries []*pb.Entry, committed uint64) bool {
+func (f *fetcher) join(prev EntryID, entries []*pb.Entry, committed uint64) bool {
+	c := f.core
 	for len(entries) > 0 && c.log.holds(idOf(entries[0])) {
 		prev, entries = idOf(entries[0]), entries[1:]
 	}
