@@ -155,7 +155,7 @@ type watched struct {
 	gate *gate
 }
 
-func (w watched) Close() error {
+func (w *watched) Close() error {
 	w.gate.mu.Lock()
 	if p, ok := w.gate.open[w.Socket]; ok {
 		p.expiry.Stop()
@@ -169,7 +169,7 @@ func (w watched) Close() error {
 
 // watch must come before the first check of the connection, so that a
 // revocation reaches it either way. One that is refused must be closed, at once unless it may be told why.
-func (g *gate) watch(w watched, cert *x509.Certificate) (mayTell bool, refusal error) {
+func (g *gate) watch(w *watched, cert *x509.Certificate) (mayTell bool, refusal error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	release, refusal := g.quota.take(cert)

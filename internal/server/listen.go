@@ -55,7 +55,7 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 		}
 		visitor := lobby.enter(raw)
 		go func() {
-			w := watched{intake.NewSocket(raw), s.gate}
+			w := &watched{intake.NewSocket(raw), s.gate}
 			conn := tls.Server(w, config)
 			err := lobby.shake(ctx, visitor, conn)
 			if err == nil {
@@ -74,7 +74,7 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 }
 
 // serveConn closes or hands over conn, unless it returns an error.
-func (s *server) serveConn(ctx context.Context, w watched, conn *tls.Conn, calls *handedOver) error {
+func (s *server) serveConn(ctx context.Context, w *watched, conn *tls.Conn, calls *handedOver) error {
 	state := conn.ConnectionState()
 	id, cert, err := pki.Peer(state)
 	if err != nil {

@@ -26,7 +26,6 @@ type station struct {
 	mu            sync.Mutex
 	live, backlog admit.Bucket
 	heard         admit.Bucket
-	recent        recentFrames
 	crcs          crcCheck
 	position      *api.Position
 	spool         *api.Spool
@@ -36,6 +35,8 @@ type station struct {
 	reports, damaged, refused uint64
 	lastReportMs              int64
 	lastBacklogMs             int64
+
+	recent recentFrames // last, since a report touches little of its end
 }
 
 // admit queues a batch's reports for their shards, or refuses them.

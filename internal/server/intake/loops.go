@@ -18,21 +18,12 @@ var frameSeed = maphash.MakeSeed()
 
 // recentFrames counts the repeats of the last different frames of a station.
 type recentFrames struct {
+	next    int
 	hashes  [remembered]uint32
 	repeats [remembered]struct {
 		count float64
 		at    time.Duration
 	}
-	next int
-}
-
-// warm reads what cost will.
-func (f *recentFrames) warm() (sum int) {
-	const inCacheLine = 16
-	for i := 0; i < remembered; i += inCacheLine {
-		sum += int(f.hashes[i])
-	}
-	return sum + int(f.hashes[remembered-1]) + int(f.repeats[f.next].at+f.repeats[(f.next+4)%remembered].at)
 }
 
 // cost prices a report. A forwarder that loops one message is held to a few a

@@ -2,7 +2,6 @@ package intake
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"net"
@@ -48,7 +47,7 @@ type poller struct {
 	decoder       decoder
 	receipt       api.Receipt
 	writer        framedWriter
-	warmed        int // keeps the compiler from dropping the reads that only warm the cache
+	warmed        byte // keeps the compiler from dropping the reads that only warm the cache
 }
 
 type polled struct {
@@ -58,6 +57,8 @@ type polled struct {
 	partial []byte // the start of a message
 	stopped bool   // reading
 	blocked bool   // the socket has unsent bytes
+
+	toRead, toWrite footprint
 }
 
 // pick returns the next poller in turn.
@@ -161,6 +162,7 @@ func (in *Intake) servePolled(ctx context.Context, from Source, conn net.Conn, s
 		return err
 	}
 	c := &polled{stream: s, conn: conn, socket: socket}
+	c.findFootprints()
 	defer p.remove(c)
 	if err := p.add(c); err != nil {
 		return err
@@ -201,11 +203,8 @@ func (p *poller) read() {
 			p.turn = append(p.turn, c)
 		}
 	}
-	p.warm()
-	for some := range slices.Chunk(p.turn, 32) {
-		for _, c := range some {
-			p.warmed += c.station.recent.warm()
-		}
+	for some := range slices.Chunk(p.turn, warmAtOnce) {
+		p.warmed += warmToRead(some)
 		for _, c := range some {
 			if !c.stopped && !c.resting(now) {
 				p.readFrom(c)
@@ -213,18 +212,6 @@ func (p *poller) read() {
 		}
 	}
 	clear(p.turn)
-}
-
-// warm reads what the stations in this turn will need, in a loop where the cache misses overlap.
-func (p *poller) warm() {
-	sum := 0
-	for _, c := range p.turn {
-		sum += c.socket.fd + int(c.restUntil) + int(c.station.eui)
-		if conn, ok := c.conn.(*tls.Conn); ok && conn.NetConn() != nil {
-			sum++
-		}
-	}
-	p.warmed += sum
 }
 
 // readFrom reads the socket once, and admits the batches that are then whole.
@@ -275,15 +262,21 @@ func (p *poller) write() {
 			p.turn = append(p.turn, c)
 		}
 	}
-	p.warm()
-	for _, c := range p.turn {
-		if len(c.socket.unsent) == 0 {
-			p.writer.to = c.conn
-			c.flush(now, &p.receipt, p.writer.send)
-		} else if err := c.socket.drain(); err != nil {
-			c.end(err)
+	for some := range slices.Chunk(p.turn, warmAtOnce) {
+		p.warmed += warmToWrite(some)
+		for _, c := range some {
+			p.writeTo(c, now)
 		}
-		c.blocked = len(c.socket.unsent) > 0
 	}
 	clear(p.turn)
+}
+
+func (p *poller) writeTo(c *polled, now time.Duration) {
+	if len(c.socket.unsent) == 0 {
+		p.writer.to = c.conn
+		c.flush(now, &p.receipt, p.writer.send)
+	} else if err := c.socket.drain(); err != nil {
+		c.end(err)
+	}
+	c.blocked = len(c.socket.unsent) > 0
 }

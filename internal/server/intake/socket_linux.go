@@ -101,8 +101,13 @@ func (s *Socket) Write(p []byte) (int, error) {
 	case len(s.unsent) > maxUnsent:
 		return 0, errors.New("the station does not read")
 	}
-	s.unsent = append(s.unsent, p...)
-	return len(p), s.drain()
+	if len(s.unsent) > 0 {
+		s.unsent = append(s.unsent, p...)
+		return len(p), s.drain()
+	}
+	n, err := s.transfer(unix.SYS_SENDTO, p)
+	s.unsent = append(s.unsent, p[n:]...)
+	return len(p), err
 }
 
 func (s *Socket) drain() error {

@@ -60,6 +60,7 @@ type stream struct {
 
 	mu      sync.Mutex
 	receipt api.Receipt // the next one
+	acked   [16]uint64  // its first memory, which is warmed with the rest
 	turns   turns
 	clock   toldClock
 
@@ -90,6 +91,7 @@ func (in *Intake) open(ctx context.Context, from Source, wake chan struct{}, sen
 		return nil, nil, status.Error(codes.Unavailable, "this node takes no stations now: try another")
 	}
 	s := &stream{intake: in, agent: from.Agent, wake: wake, pauses: pauses}
+	s.receipt.Acked = s.acked[:0]
 	ctx, s.end = context.WithCancelCause(ctx)
 	in.join(from.Station, s)
 	if in.lengths.Load() != lengths {
