@@ -9,6 +9,7 @@ package column
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 	"slices"
 )
 
@@ -142,8 +143,14 @@ type Raw struct {
 // Add appends bytes.
 func (r *Raw) Add(data []byte) { r.data = append(r.data, data...) }
 
-// AddByte appends one.
-func (r *Raw) AddByte(b byte) { r.data = append(r.data, b) }
+// AddChosen appends those of up to 64 bytes that have a bit in chosen.
+func (r *Raw) AddChosen(data []byte, chosen uint64) {
+	had, count := len(r.data), bits.OnesCount64(chosen)
+	r.data = slices.Grow(r.data, count)[:had+count]
+	for i, added := 0, r.data[had:]; i < len(added); i, chosen = i+1, chosen&(chosen-1) {
+		added[i] = data[bits.TrailingZeros64(chosen)]
+	}
+}
 
 // Next returns n bytes, which are valid until the column is reset.
 func (r *Raw) Next(n int) []byte {

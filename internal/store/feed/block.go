@@ -79,6 +79,14 @@ func (b block) check() error {
 	return nil
 }
 
+// warm brings a block into the cache. A record's place follows from the one before, so their misses would not overlap.
+func (b block) warm() (sum byte) {
+	for at := 0; at < len(b); at += 64 {
+		sum += b[at]
+	}
+	return sum
+}
+
 // records returns all of the block's.
 func (b block) records() Run { return Run{First: b.first(), End: b.end(), data: b[headerBytes:]} }
 

@@ -43,42 +43,47 @@ func bitsOf(key uint64) iter.Seq[uint32] {
 	}
 }
 
-// filterSpace is the memory for making a filter.
-type filterSpace struct {
-	keys []uint64
-	seen [1 << 12]uint64 // a bit for each key, to count those that come again once
+// filterMaker takes a pack's keys while its records are in the cache anyway.
+type filterMaker struct {
+	keys   []uint64
+	seen   [1 << 12]uint64 // a bit for each key, to count those that come again once
+	set    int             // bits
+	bits   []byte
+	warmed byte
 }
 
-var filterSpaces scratch.Pool[filterSpace]
+var filters scratch.Pool[filterMaker]
 
-func appendFilter(dst []byte, keyed Keyed, records iter.Seq[[]byte]) []byte {
-	space := filterSpaces.Get()
-	defer filterSpaces.Put(space)
-	clear(space.seen[:])
-	space.keys = space.keys[:0]
-	set := 0
-	for record := range records {
-		key := keyed.Key(record)
-		space.keys = append(space.keys, key)
-		word, bit := &space.seen[key>>10%uint64(len(space.seen))], uint64(1)<<(key>>4%64)
-		if *word&bit == 0 {
-			set += strength(key)
-		}
-		*word |= bit
-	}
-	size := (1 + int(float64(set)/math.Ln2)/lineBits) * lineBytes
-	dst = append(dst, make([]byte, size)...)
-	filter := dst[len(dst)-size:]
-	for _, key := range space.keys {
-		line := filter[lineOf(key, uint32(size)):][:lineBytes]
+// newFilter returns an empty one, to be given back to filters.
+func newFilter() *filterMaker {
+	m := filters.Get()
+	clear(m.seen[:])
+	m.keys, m.set = m.keys[:0], 0
+	return m
+}
+
+func (m *filterMaker) add(key uint64) {
+	m.keys = append(m.keys, key)
+	word, bit := &m.seen[key>>10%uint64(len(m.seen))], key>>4%64
+	m.set += strength(key) & (int(*word>>bit&1) - 1)
+	*word |= 1 << bit
+}
+
+// finish returns the filter, which is valid until the maker is given back.
+func (m *filterMaker) finish() []byte {
+	size := (1 + int(float64(m.set)/math.Ln2)/lineBits) * lineBytes
+	filter := append(m.bits[:0], make([]byte, size)...)
+	for _, key := range m.keys {
+		line := (*[lineBytes]byte)(filter[lineOf(key, uint32(size)):])
 		for bit := range bitsOf(key) {
-			line[bit/8] |= 1 << (bit % 8)
+			line[bit/8%lineBytes] |= 1 << (bit % 8)
 		}
 	}
 	for at := 0; at < size; at += lineBytes {
 		binary.LittleEndian.PutUint32(filter[at:], crc32.Checksum(filter[at+4:at+lineBytes], castagnoli))
 	}
-	return dst
+	m.bits = filter
+	return filter
 }
 
 // mayHave reports false only if the filter at a place in a file is sound, and lacks the key.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"os"
+	"slices"
 
 	"fernmoor.example/reweave/internal/scratch"
 	"fernmoor.example/reweave/internal/store/vfs"
@@ -31,7 +32,7 @@ const (
 	packsInSegment  = 4
 )
 
-// Packing compresses records. Package shard describes the methods.
+// Packing compresses records. Package pack describes the methods. Pack may go through the records only once.
 type Packing interface {
 	Pack(dst []byte, records iter.Seq[[]byte]) ([]byte, bool)
 	Unpack(data []byte, count int, yield func(record []byte)) error
@@ -56,9 +57,16 @@ func (d files) packsPath(segment uint64) string { return d.path(segment) + packS
 // appendPack appends to an aligned buffer, and reports false unless the pack fits its capacity.
 func (d files) appendPack(dst []byte, number uint64, blocks []block) ([]byte, bool) {
 	start, room := len(dst), cap(dst)
+	keyed, _ := d.packing.(Keyed)
+	filter := newFilter()
+	defer filters.Put(filter)
 	records := func(yield func([]byte) bool) {
 		for _, b := range blocks {
+			filter.warmed += b.warm()
 			for _, record := range b.records().All() {
+				if keyed != nil {
+					filter.add(keyed.Key(record))
+				}
 				if !yield(record) {
 					return
 				}
@@ -66,11 +74,12 @@ func (d files) appendPack(dst []byte, number uint64, blocks []block) ([]byte, bo
 		}
 	}
 	dst = append(dst, make([]byte, packHeaderBytes)...)
-	if keyed, ok := d.packing.(Keyed); ok {
-		dst = appendFilter(dst, keyed, records)
-	}
-	filterSize := len(dst) - start - packHeaderBytes
 	dst, ok := d.packing.Pack(dst, records)
+	filterSize := 0
+	if keyed != nil {
+		bits := filter.finish()
+		dst, filterSize = slices.Insert(dst, start+packHeaderBytes, bits...), len(bits)
+	}
 	if !ok || len(dst) > room-vfs.Align {
 		return nil, false
 	}
@@ -93,8 +102,8 @@ var buffers scratch.Pool[[]byte]
 // borrow returns an aligned buffer, to be given back to buffers.
 func borrow(size int) *[]byte {
 	buf := buffers.Get()
-	if cap(*buf) < size {
-		*buf = vfs.Buffer(size)
+	if cap(*buf) < size { // one that a small use had made would be replaced by the next
+		*buf = vfs.Buffer(max(size, segmentBlocks/packsInSegment*blockBytes))
 	}
 	*buf = (*buf)[:size]
 	return buf

@@ -100,7 +100,9 @@ func TestSearchStopsAtItsTimeOrItsCount(t *testing.T) {
 
 func TestADamagedFilterHidesNothing(t *testing.T) {
 	record := binary.LittleEndian.AppendUint64(nil, 7)
-	filter := appendFilter(nil, keyedEighths{}, slices.Values([][]byte{record}))
+	maker := newFilter()
+	maker.add(keyedEighths{}.Key(record))
+	filter := maker.finish()
 	if mayHave(bytes.NewReader(filter), 0, lineBytes, wordKey(8)) {
 		t.Error("a sound filter has a key that was never added")
 	}

@@ -47,7 +47,7 @@ func (p *verdictColumns) reset() {
 	p.reports.reset()
 	p.index.Reset()
 	clear(p.transmissions)
-	p.nobody = transmission{}
+	p.nobody, p.standard.last = transmission{}, frame.Plain
 	p.transmissions, p.newest = p.transmissions[:0], p.newest[:0]
 }
 
