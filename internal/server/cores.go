@@ -15,28 +15,34 @@ var cores = runtime.GOMAXPROCS(0)
 const (
 	governEvery = 100 * time.Millisecond
 	// A number of threads is too few while they work for more than crowded of their time, and for crowdedLasts after.
-	crowded, crowdedLasts = 0.7, 2 * time.Second
+	crowded, crowdedLasts = 0.7, 500 * time.Millisecond
+	// wantedLasts is how long threads stay that the node has asked for.
+	wantedLasts = 2 * time.Second
 )
 
-// governor chooses how many threads may run goroutines: one, two, or enough for all cores. Whenever a goroutine
-// becomes ready, Go wakes a spare thread to look for work. On a calm node that is a large part of all its CPU.
+// governor chooses how many threads may run goroutines: as few as the load needs. Whenever a goroutine becomes ready, Go wakes
+// a spare thread to look for work, on a core whose cache is cold. See journal/fewer-threads-and-receipts.md.
 type governor struct {
-	crowdedUntil [3]time.Duration // by the number of threads
+	crowdedUntil []time.Duration // for one thread, for two, and so on to one for each core
 }
 
-// threads takes the cores that the process has used since the last call, and the fewest threads that it should have.
-func (g *governor) threads(now time.Duration, used float64, least, all int) int {
-	for n := 1; n < len(g.crowdedUntil); n++ {
-		if n < least || used > crowded*float64(n) {
-			g.crowdedUntil[n] = now + crowdedLasts
+func newGovernor(cores int) governor { return governor{make([]time.Duration, cores)} }
+
+// threads takes the cores that the process has used since the last call, and the fewest and most threads that it should have.
+func (g governor) threads(now time.Duration, used float64, least, most int) int {
+	chosen := most
+	for i := len(g.crowdedUntil) - 1; i >= 0; i-- {
+		until := &g.crowdedUntil[i]
+		if i+1 < least {
+			*until = now + wantedLasts
+		} else if used > crowded*float64(i+1) {
+			*until = max(*until, now+crowdedLasts)
+		}
+		if now >= *until {
+			chosen = i + 1
 		}
 	}
-	for n := 1; n < len(g.crowdedUntil); n++ {
-		if now >= g.crowdedUntil[n] {
-			return min(n, all)
-		}
-	}
-	return all
+	return chosen
 }
 
 // mostThreads is more than the cores. A thread that waits for the disk keeps its place for up to 20 ms, which left an eighth of
@@ -50,11 +56,11 @@ func mostThreads() int {
 
 func (s *server) governThreads(ctx context.Context) {
 	defer runtime.GOMAXPROCS(cores)
-	var g governor
+	g := newGovernor(cores)
 	var at, spent time.Duration
 	n, most := s.node.Load(), mostThreads()
 	for ticker, rising := loop.NewTicker(loop.System, governEvery), false; ctx.Err() == nil; rising = !ticker.Wait(ctx, n.Quickened()) {
-		now, least := loop.System.Now(), 2
+		now, least := loop.System.Now(), min(2, cores)
 		switch {
 		case rising || n.Pressed(): // how far a load will rise is not known yet
 			least = most
@@ -62,7 +68,7 @@ func (s *server) governThreads(ctx context.Context) {
 			least = 1
 		}
 		total := cpuTime()
-		used := float64(total-spent) / float64(now-at)
+		used := float64(total-spent) / float64(max(now-at, governEvery/2))
 		runtime.GOMAXPROCS(g.threads(now, used, least, most)) // the same number again costs nothing
 		at, spent = now, total
 	}

@@ -6,7 +6,7 @@ import (
 )
 
 func TestThreadsAreAddedAtOnceAndTakenAwaySlowly(t *testing.T) {
-	var g governor
+	g := newGovernor(4)
 	var now time.Duration
 	for _, step := range []struct {
 		after       time.Duration
@@ -15,19 +15,23 @@ func TestThreadsAreAddedAtOnceAndTakenAwaySlowly(t *testing.T) {
 	}{
 		{governEvery, 0.05, 1, 1},
 		{governEvery, 0.9, 1, 2},
-		{governEvery, 1.8, 1, 8},
+		{governEvery, 1.8, 1, 3},
+		{governEvery, 2.5, 2, 4},
+		{governEvery, 3.5, 2, 8},
 		{crowdedLasts / 2, 0.8, 2, 8},
 		{crowdedLasts / 2, 0.8, 2, 2},
 		{governEvery, 0.1, 8, 8},
-		{crowdedLasts, 0.1, 2, 2},
-		{crowdedLasts, 0.1, 1, 1},
+		{governEvery, 3.5, 2, 8},
+		{wantedLasts / 2, 0.1, 2, 8},
+		{wantedLasts / 2, 0.1, 2, 2},
+		{wantedLasts, 0.1, 1, 1},
 	} {
 		now += step.after
 		if got := g.threads(now, step.used, step.least, 8); got != step.want {
 			t.Fatalf("at %v with %v cores in use, there are %d threads, want %d", now, step.used, got, step.want)
 		}
 	}
-	if got := g.threads(now, 1, 2, 1); got != 1 {
+	if got := newGovernor(1).threads(now, 1, 1, 1); got != 1 {
 		t.Errorf("one core has %d threads", got)
 	}
 }

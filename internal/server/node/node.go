@@ -209,7 +209,7 @@ func (n *Node) openFront() {
 // Idle reports whether next to no reports come.
 func (n *Node) Idle() bool { return n.pulse.Idle() }
 
-// Quickened signals that reports have begun to come faster.
+// Quickened signals that reports have begun to come faster, or are about to.
 func (n *Node) Quickened() <-chan struct{} { return n.pulse.Quickened() }
 
 // Pressed reports whether the node has work waiting for all its cores.

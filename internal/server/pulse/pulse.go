@@ -96,7 +96,10 @@ func (p *Pulse) rerouting() bool {
 }
 
 // Rerouted says that some group has lost or changed its leader. It never blocks.
-func (p *Pulse) Rerouted() { p.reroutedAt.Store(int64(p.cfg.Process.Now())) }
+func (p *Pulse) Rerouted() {
+	p.reroutedAt.Store(int64(p.cfg.Process.Now()))
+	loop.Signal(p.quickened)
+}
 
 // proposeEvery returns the time between the leaders' turns, after the first.
 func (p *Pulse) proposeEvery(g gear, period time.Duration) time.Duration {
@@ -206,7 +209,7 @@ func (p *Pulse) Next() (in, period time.Duration) {
 	return ((s.next-p.cfg.Process.Now())%s.period + s.period) % s.period, s.period
 }
 
-// Quickened signals that the load has risen to a higher gear.
+// Quickened signals that the load has risen to a higher gear, or that a failover may bring a rush.
 func (p *Pulse) Quickened() <-chan struct{} { return p.quickened }
 
 // Idle reports whether a request should be served at once, since no others will come to share its entry.

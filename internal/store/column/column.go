@@ -107,6 +107,9 @@ func (n *Numbers) encode(c *coder) {
 		varying |= v ^ first
 	}
 	c.putNumbers(uint64(len(n.values)), first, varying)
+	if varying == 0 {
+		return
+	}
 	stride := (len(n.values) + 7) &^ 7
 	planes := c.scratchPlane(8 * stride)
 	split(planes, n.values, stride, varying>>32 != 0)
@@ -120,6 +123,13 @@ func (n *Numbers) encode(c *coder) {
 func (n *Numbers) decode(c *coder) {
 	count, first, varying := c.count(), c.number(), c.number()
 	stride := (count + 7) &^ 7
+	n.values = slices.Grow(n.values, stride)[:count]
+	if varying == 0 {
+		for i := range n.values {
+			n.values[i] = first
+		}
+		return
+	}
 	planes := c.scratchPlane(8 * stride)
 	for i := range 8 {
 		if plane := planes[i*stride:][:count]; byte(varying>>(8*i)) != 0 {
@@ -128,7 +138,6 @@ func (n *Numbers) decode(c *coder) {
 			fill(plane, byte(first>>(8*i)))
 		}
 	}
-	n.values = slices.Grow(n.values, stride)[:count]
 	join(n.values[:stride], planes)
 }
 
