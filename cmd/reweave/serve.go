@@ -7,6 +7,7 @@ import (
 	"net/http"
 	_ "net/http/pprof" // served only with --pprof
 	"os"
+	"runtime"
 	"time"
 
 	"fernmoor.example/reweave/internal/core/timing"
@@ -51,6 +52,8 @@ func (c *serveCmd) Run(ctx context.Context) error {
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel}))
 	if c.Pprof != "" {
 		go func() { logger.Error("cannot serve profiles", "error", http.ListenAndServe(c.Pprof, nil)) }()
+	} else {
+		runtime.MemProfileRate = 0 // nobody could read it
 	}
 	return server.Run(ctx, server.Config{
 		Credential: cred, Listen: c.Listen, HTTP: c.HTTP, Logger: logger, SilenceAfter: c.SilenceAfter,
