@@ -106,6 +106,8 @@ type cluster struct {
 	acked atomic.Int64 // of the load
 	// otherCopies of each reading in the load come from other stations, and are not waited for.
 	otherCopies int
+	// stride, if set, is a prime by which the load steps through the meters.
+	stride uint64
 	// holdsBack, if set, says whether the load must wait before it offers the reading with a number.
 	holdsBack func(number int) bool
 }
@@ -201,7 +203,7 @@ func (c *cluster) send(meters uint32, rate int) (stop func() int) {
 		var n uint32
 		for began := time.Now(); ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
 			for due := uint32(time.Since(began).Seconds() * float64(rate)); n < due && (c.holdsBack == nil || !c.holdsBack(int(n))); n++ {
-				report := &api.Report{Id: uint64(n), Frame: onAir(n%meters, 1+n/meters), FrequencyHz: 868_100_000, DataRate: 7, RssiDbm: -100, Tmst: n}
+				report := &api.Report{Id: uint64(n), Frame: onAir(uint32(uint64(n)*max(c.stride, 1)%uint64(meters)), 1+n/meters), FrequencyHz: 868_100_000, DataRate: 7, RssiDbm: -100, Tmst: n}
 				if stations[int(n)%len(stations)].Offer(report, time.Time{}) != nil {
 					break // full, so try again
 				}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -23,14 +24,16 @@ var (
 	toolsMeters   = flag.Uint("meters", 1_000_000, "the fleet, for BenchmarkTools")
 	toolsReadings = flag.Int("readings", 300_000, "how many it sends. An agent gets a six-thousandth of that each second")
 	toolsSkipped  = flag.String("skip-tools", "^$", "a pattern for the commands that it leaves out")
+	toolsEarlier  = flag.String("earlier", "", "another release's program. Its forwarders are timed in turn with this one's, three times each")
+	toolsNodes    = flag.Int("nodes", 3, "in the cluster")
 )
 
 // BenchmarkTools times the operator's commands, the forwarders and an agent, on meters that have
-// external ids, and readings that were heard three times. Run it with -benchtime 1x.
+// external ids and two tags, and readings that were heard three times. Run it with -benchtime 1x.
 func BenchmarkTools(b *testing.B) {
 	b.Setenv("REWEAVE_KAFKA_PASSWORD", "")
 	meters, readings, skipped := uint32(*toolsMeters), *toolsReadings, regexp.MustCompile(*toolsSkipped)
-	c, db, dir := startCluster(b), startPostgres(b), b.TempDir()
+	c, db, dir := startClusterOf(b, localcluster.Config{Nodes: *toolsNodes}), startPostgres(b), b.TempDir()
 	c.otherCopies = 2
 	command := func(name string, args ...string) {
 		if skipped.MatchString(name) {
@@ -43,23 +46,41 @@ func BenchmarkTools(b *testing.B) {
 			fmt.Print(log)
 		}
 	}
+	programs := []string{binary}
+	if *toolsEarlier != "" {
+		programs = slices.Repeat([]string{binary, *toolsEarlier}, 3)
+	}
 	backlog := func(args ...string) {
-		p := start(b, c.forwardArgs(args...)...)
-		c.time(args[0], p, func() bool { return c.unconfirmed(args[0]) == 0 })
-		check(p.Stop(b.Context()))
+		for run, program := range programs {
+			name := fmt.Sprint(args[0], run)
+			if skipped.MatchString(name) {
+				return
+			}
+			argv := append(c.forwardArgs(args...), "--name", consumerName+"/"+name)
+			if place := map[string]string{"postgres": "--table", "kafka": "--topic"}[args[0]]; run > 0 && place != "" {
+				argv = append(argv, place, name)
+			}
+			argv[0] = program
+			p := start(b, argv...)
+			c.time(args[0]+", by "+filepath.Base(program), p, func() bool { return c.unconfirmed(name) == 0 })
+			check(p.Stop(b.Context()))
+		}
 	}
 
-	list := writeList(dir, meters, "dev_eui,dev_addr,nwk_s_key,app_s_key,next_fcnt,fport,confirmed,adr,external_id", func(meter uint32) string {
+	list := writeList(dir, meters, "dev_eui,dev_addr,nwk_s_key,app_s_key,next_fcnt,fport,confirmed,adr,external_id,district", func(meter uint32) string {
 		s := fleet.Session(meter)
-		return fmt.Sprintf("0x%v,%v,%x,%x,1,%d,%t,%t,%s", fleet.EUI(meter), s.Addr, s.NwkSKey[:], s.AppSKey[:], s.Usual.Port, s.Usual.Confirmed, s.Usual.ADR, externalID(meter))
+		return fmt.Sprintf("0x%v,%v,%x,%x,1,%d,%t,%t,%s,D%d", fleet.EUI(meter), s.Addr, s.NwkSKey[:], s.AppSKey[:], s.Usual.Port, s.Usual.Confirmed, s.Usual.ADR, externalID(meter), meter%200)
 	})
-	command("meters import", "meters", "import", "--profile", "lean", list)
+	command("meters import", "meters", "import", "--profile", "lean", "--tag-column", "district", "--tag", "wave=3", list)
 	check(os.Remove(list))
 	backup := filepath.Join(dir, "backup")
 	command("backup", "backup", backup)
 	for _, target := range []string{"postgres", "kafka", "mqtt", "http", "network-server"} {
-		c.reweave("consumers", "register", consumerName+"/"+target)
+		for run := range programs {
+			c.reweave("consumers", "register", fmt.Sprint(consumerName, "/", target, run))
+		}
 	}
+	c.stride = 7919 // neighbours in the list do not send one after the other
 	stop := c.send(meters, 30_000)
 	for c.acked.Load() < int64(readings) {
 		time.Sleep(10 * time.Millisecond)
