@@ -658,9 +658,11 @@ type ReadingBatch struct {
 	// The same for earlier_cursor.
 	EarlierHistory uint64 `protobuf:"fixed64,61,opt,name=earlier_history,json=earlierHistory,proto3" json:"earlier_history,omitempty"`
 	// With in_doubt, from format level 7 on: those from this offset on may never have been tried. See DoubtRequest.
-	Tried         *uint64 `protobuf:"varint,70,opt,name=tried,proto3,oneof" json:"tried,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Tried *uint64 `protobuf:"varint,70,opt,name=tried,proto3,oneof" json:"tried,omitempty"`
+	// In the first batch from a shard's oldest reading: the shard has deleted none that was heard from this time on. 0 if it has deleted none at all.
+	KeptFromUnixMs int64 `protobuf:"varint,100,opt,name=kept_from_unix_ms,json=keptFromUnixMs,proto3" json:"kept_from_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadingBatch) Reset() {
@@ -780,6 +782,13 @@ func (x *ReadingBatch) GetEarlierHistory() uint64 {
 func (x *ReadingBatch) GetTried() uint64 {
 	if x != nil && x.Tried != nil {
 		return *x.Tried
+	}
+	return 0
+}
+
+func (x *ReadingBatch) GetKeptFromUnixMs() int64 {
+	if x != nil {
+		return x.KeptFromUnixMs
 	}
 	return 0
 }
@@ -1292,8 +1301,10 @@ type VerdictBatch struct {
 	EarlierCursor  *uint64  `protobuf:"varint,7,opt,name=earlier_cursor,json=earlierCursor,proto3,oneof" json:"earlier_cursor,omitempty"`
 	History        uint64   `protobuf:"fixed64,60,opt,name=history,proto3" json:"history,omitempty"`
 	EarlierHistory uint64   `protobuf:"fixed64,61,opt,name=earlier_history,json=earlierHistory,proto3" json:"earlier_history,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With late_clean_copies_only: the shard's readings that these verdicts are of lie before this offset.
+	ReadingsEnd   uint64 `protobuf:"varint,100,opt,name=readings_end,json=readingsEnd,proto3" json:"readings_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VerdictBatch) Reset() {
@@ -1385,6 +1396,13 @@ func (x *VerdictBatch) GetHistory() uint64 {
 func (x *VerdictBatch) GetEarlierHistory() uint64 {
 	if x != nil {
 		return x.EarlierHistory
+	}
+	return 0
+}
+
+func (x *VerdictBatch) GetReadingsEnd() uint64 {
+	if x != nil {
+		return x.ReadingsEnd
 	}
 	return 0
 }
@@ -2965,7 +2983,7 @@ const file_feed_proto_rawDesc = "" +
 	"\tSelection\x12\x19\n" +
 	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\x12\"\n" +
 	"\rsince_unix_ms\x18\x02 \x01(\x03R\vsinceUnixMs\x12\"\n" +
-	"\runtil_unix_ms\x18\x03 \x01(\x03R\vuntilUnixMs\"\xcb\x03\n" +
+	"\runtil_unix_ms\x18\x03 \x01(\x03R\vuntilUnixMs\"\xf6\x03\n" +
 	"\fReadingBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
 	"\breadings\x18\x02 \x03(\v2\x13.reweave.v1.ReadingR\breadings\x12\x1f\n" +
@@ -2982,7 +3000,8 @@ const file_feed_proto_rawDesc = "" +
 	" \x01(\x04H\x00R\rearlierCursor\x88\x01\x01\x12\x18\n" +
 	"\ahistory\x18< \x01(\x06R\ahistory\x12'\n" +
 	"\x0fearlier_history\x18= \x01(\x06R\x0eearlierHistory\x12\x19\n" +
-	"\x05tried\x18F \x01(\x04H\x01R\x05tried\x88\x01\x01B\x11\n" +
+	"\x05tried\x18F \x01(\x04H\x01R\x05tried\x88\x01\x01\x12)\n" +
+	"\x11kept_from_unix_ms\x18d \x01(\x03R\x0ekeptFromUnixMsB\x11\n" +
 	"\x0f_earlier_cursorB\b\n" +
 	"\x06_tried\"\x94\a\n" +
 	"\aReading\x12\x16\n" +
@@ -3036,7 +3055,7 @@ const file_feed_proto_rawDesc = "" +
 	"interval_s\x18\x02 \x01(\rR\tintervalS\"Q\n" +
 	"\tReception\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x06R\astation\x12*\n" +
-	"\x06report\x18\x02 \x01(\v2\x12.reweave.v1.ReportR\x06report\"\xcb\x02\n" +
+	"\x06report\x18\x02 \x01(\v2\x12.reweave.v1.ReportR\x06report\"\xee\x02\n" +
 	"\fVerdictBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
 	"\bverdicts\x18\x02 \x03(\v2\x13.reweave.v1.VerdictR\bverdicts\x12\x1f\n" +
@@ -3048,7 +3067,8 @@ const file_feed_proto_rawDesc = "" +
 	"\bchildren\x18\x06 \x03(\rR\bchildren\x12*\n" +
 	"\x0eearlier_cursor\x18\a \x01(\x04H\x00R\rearlierCursor\x88\x01\x01\x12\x18\n" +
 	"\ahistory\x18< \x01(\x06R\ahistory\x12'\n" +
-	"\x0fearlier_history\x18= \x01(\x06R\x0eearlierHistoryB\x11\n" +
+	"\x0fearlier_history\x18= \x01(\x06R\x0eearlierHistory\x12!\n" +
+	"\freadings_end\x18d \x01(\x04R\vreadingsEndB\x11\n" +
 	"\x0f_earlier_cursor\"\xa0\x04\n" +
 	"\aVerdict\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x18\n" +

@@ -439,6 +439,13 @@ func (m *ReadingBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeptFromUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptFromUnixMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Tried != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Tried))
 		i--
@@ -1047,6 +1054,13 @@ func (m *VerdictBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReadingsEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadingsEnd))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.EarlierHistory != 0 {
 		i -= 8
@@ -2769,6 +2783,9 @@ func (m *ReadingBatch) SizeVT() (n int) {
 	if m.Tried != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Tried))
 	}
+	if m.KeptFromUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptFromUnixMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2985,6 +3002,9 @@ func (m *VerdictBatch) SizeVT() (n int) {
 	}
 	if m.EarlierHistory != 0 {
 		n += 10
+	}
+	if m.ReadingsEnd != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReadingsEnd))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4820,6 +4840,25 @@ func (m *ReadingBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Tried = &v
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptFromUnixMs", wireType)
+			}
+			m.KeptFromUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptFromUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6203,6 +6242,25 @@ func (m *VerdictBatch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.EarlierHistory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadingsEnd", wireType)
+			}
+			m.ReadingsEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadingsEnd |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,3 +21,6 @@ var profileNames = func() map[Profile]string {
 	}
 	return names
 }()
+
+// IsMetered reports whether a reading has anything of its meter's own to bill from, unlike MAC commands or a frame that a relay passes on.
+func (r *Reading) IsMetered() bool { return !r.Erased && !r.Relayed && r.GetFport() > 0 }

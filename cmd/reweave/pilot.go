@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/ops/pilot"
+	"fernmoor.example/reweave/internal/ops/report"
 )
 
 type pilotCmd struct {
@@ -20,6 +23,8 @@ type pilotCmd struct {
 	FleetRate  float64       `placeholder:"RATE" help:"Readings a second of the whole fleet, if the cluster has only a part of it so far. A larger fleet repairs fewer plain frames."`
 	Log        string        `type:"path" placeholder:"FILE" help:"Also write the damage to this new file, as a reception log with no keys or readings."`
 	LogProfile frame.Profile `default:"spread" placeholder:"PROFILE" help:"Fit the log's masks to this profile. Strong and full differ from the rest."`
+	ReadWithin int           `default:"3" placeholder:"DAYS" help:"Also give the share of meters that were read within so many local days, up to today. The default is 3, and 0 leaves that out."`
+	timeZoneFlag
 }
 
 func (c *pilotCmd) Run(ctx context.Context) error {
@@ -31,6 +36,9 @@ func (c *pilotCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("--fleet-rate must be from 0 to %.0f", mostFleetRate)
 	case c.Reports < leastReports || c.Reports > pilot.MostReports:
 		return fmt.Errorf("--reports must be from %d to %d", leastReports, pilot.MostReports)
+	}
+	if _, err := c.window(cmp.Or(c.ReadWithin, 1), ""); err != nil {
+		return err
 	}
 	return intoNewFile(c.Log, func(log *os.File) error { return c.run(ctx, log) })
 }
@@ -48,13 +56,39 @@ func (c *pilotCmd) run(ctx context.Context, log *os.File) error {
 				return err
 			}
 		}
-		report, err := sample.Report(ctx)
+		result, err := sample.Report(ctx)
 		if err != nil {
 			return err
 		}
-		if c.JSON {
-			return json.NewEncoder(os.Stdout).Encode(report)
+		if err := c.addReadRate(ctx, cluster, result); err != nil {
+			return err
 		}
-		return report.WriteText(os.Stdout)
+		if c.JSON {
+			return json.NewEncoder(os.Stdout).Encode(result)
+		}
+		return result.WriteText(os.Stdout)
 	})
+}
+
+// addReadRate says why, if the feeds do not allow that. The rest of the pilot stands without it.
+func (c *pilotCmd) addReadRate(ctx context.Context, cluster *client.Client, result *pilot.Report) error {
+	if c.ReadWithin == 0 {
+		return nil
+	}
+	window, err := c.window(c.ReadWithin, "")
+	if err != nil {
+		return err
+	}
+	rate, err := report.AskReadRate(ctx, cluster, report.Feeds{Cluster: cluster, Most: uint64(c.Reports)}, window)
+	switch {
+	case err == nil:
+		result.ReadRate = &rate
+	case errors.As(err, new(report.NotHeldError)):
+		result.NoReadRate = fmt.Sprintf("%v. %s", err, adviceOnHistory(window))
+	case errors.Is(err, report.ErrTooMany):
+		result.NoReadRate = fmt.Sprintf("the nodes hold more readings than --reports allows. `reweave report --read-within %d` reads them all", window.Days)
+	default:
+		result.NoReadRate = err.Error()
+	}
+	return ctx.Err()
 }

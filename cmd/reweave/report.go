@@ -22,11 +22,15 @@ func (s *since) UnmarshalText(text []byte) (err error) {
 }
 
 // until is a flag that gives the end of a period.
-type until struct{ time time.Time }
+type until struct {
+	time time.Time
+	text string // for a command that counts local days
+}
 
 // UnmarshalText is called by kong.
 func (u *until) UnmarshalText(text []byte) (err error) {
-	u.time, err = report.ParseUntil(string(text), time.Now())
+	u.text = string(text)
+	u.time, err = report.ParseUntil(u.text, time.Now())
 	return err
 }
 
@@ -57,9 +61,16 @@ type reportCmd struct {
 	Daily bool  `help:"With --csv or --json, give each type and each station a row for each day."`
 
 	Battery []report.Battery `sep:"none" placeholder:"TYPE=0.1J,19Wh,12y,1h" help:"Give the battery life that a type gains, from the energy of one attempt, the capacity, the life without Reweave and the time between readings."`
+
+	readRateFlags
 }
 
 func (c *reportCmd) Run(ctx context.Context) error {
+	if c.ReadWithin != nil {
+		return c.runReadRate(ctx)
+	} else if c.TimeZone.Location != nil || c.Postgres != "" {
+		return errors.New("--time-zone and --postgres need --read-within")
+	}
 	ask := report.Ask
 	if c.Daily {
 		if !c.CSV && !c.JSON {

@@ -153,6 +153,7 @@ type storer struct {
 	budget        budget
 	holder        uint64 // of its first registration
 	feed          ReadingFeed
+	late          *lateCopies // of the present connection, or nil
 	rereadNote    rate.Sometimes
 
 	mu          sync.Mutex
@@ -280,6 +281,9 @@ func (f *storer) session(ctx context.Context, initial Initial) error {
 	place := client.Place{Cursors: cursors, Eras: conn.Eras()}.Clone()
 	f.Adopt(&place) // a skip may have crossed a jump
 	all.Go(func() error { return f.read(ctx, place, received) })
+	if f.late = newLateCopies(f.Source, conn); f.late != nil {
+		all.Go(func() error { f.late.follow(ctx); return nil })
+	}
 	all.Go(func() error { return f.write(ctx, conn, maps.Clone(cursors), received) })
 	all.Go(func() error {
 		for ticks := time.Tick(confirmStoredEvery); ; {
@@ -326,7 +330,7 @@ func (f *storer) read(ctx context.Context, from client.Place, into chan<- *api.R
 
 func (f *storer) write(ctx context.Context, conn StoreConn, read client.Cursors, received <-chan *api.ReadingBatch) error {
 	hole := approach{lost: f.lost, cursor: read[f.lost.GetShard()]}
-	waiting, filter := uncommitted{received: received, drainedAt: time.Now()}, repeatFilter{topology: f.Client.Topology, log: f.Log, conn: conn}
+	waiting, filter := uncommitted{received: received, drainedAt: time.Now(), wakes: f.late.isDue}, repeatFilter{topology: f.Client.Topology, log: f.Log, conn: conn}
 	for pace := time.Tick(commitEvery); ; {
 		group, err := waiting.next(ctx, f.budget.limit())
 		if err != nil {
@@ -346,7 +350,10 @@ func (f *storer) write(ctx context.Context, conn StoreConn, read client.Cursors,
 		}
 		began := time.Now()
 		storing, cancel := context.WithTimeout(context.WithValue(ctx, transactionKey{}, held), f.budget.patience)
-		count, err := conn.Commit(storing, read, group)
+		count := 0
+		if err = f.late.begin(storing); err == nil {
+			count, err = conn.Commit(storing, read, group)
+		}
 		f.Counts.due.Store(0)
 		cancel()
 		f.budget.note(group, time.Since(began), err)
@@ -359,6 +366,11 @@ func (f *storer) write(ctx context.Context, conn StoreConn, read client.Cursors,
 			f.unconfirmed.Move(b.Shard, b.NextOffset, b.History)
 		}
 		f.mu.Unlock()
+		updating, cancel := context.WithTimeout(ctx, f.budget.patience)
+		err = f.late.commit(updating, group)
+		if cancel(); err != nil {
+			return storeError{err}
+		}
 		if hole.reached(group) {
 			return storeError{errors.New("it has come to the span that is to be skipped")} // which the next session does
 		}

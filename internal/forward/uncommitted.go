@@ -27,6 +27,7 @@ type uncommitted struct {
 	pieces   []*api.ReadingBatch // of one that was too large, and they come first
 	// Each batch that waits, here or in the streams' buffers, has left the cluster since drainedAt.
 	drainedAt time.Time
+	wakes     func() bool // if set, it may end a quiet while early
 }
 
 // next returns a transaction's batches, or none after a quiet while.
@@ -47,7 +48,7 @@ func (u *uncommitted) next(ctx context.Context, readings int) (group []*api.Read
 			if len(u.received) == 0 {
 				u.drainedAt = now
 			}
-			if time.Since(began) >= checkIdleEvery {
+			if time.Since(began) >= checkIdleEvery || u.wakes != nil && u.wakes() {
 				return nil, nil
 			}
 		case <-ctx.Done():

@@ -19,11 +19,12 @@ import (
 // row is a reading, with what its batch says of it.
 type row struct {
 	*api.Reading
-	shard      uint32
-	meterType  string
-	externalID string
-	tags       []byte // as JSON, or nil
-	stamp      time.Time
+	shard        uint32
+	meterType    string
+	externalID   string
+	tags         []byte // as JSON, or nil
+	keepsRescues bool
+	stamp        time.Time
 }
 
 // column is one of the table of readings.
@@ -68,6 +69,7 @@ var laterColumns = []column{
 	{"no_app_s_key", "boolean", "", func(r row) any { return r.NoAppSKey }},
 	{"external_id", "text", "", func(r row) any { return nullUnless(r.externalID != "", r.externalID) }},
 	{"tags", "jsonb", "", func(r row) any { return nullUnless(r.tags != nil, r.tags) }},
+	{"rescued", "boolean", "", func(r row) any { return nullUnless(!r.Recovered || r.keepsRescues, r.Recovered) }},
 }
 
 func nullUnless(present bool, value any) any {
@@ -144,6 +146,11 @@ func (c *connection) findCursorColumns(ctx context.Context) (changes []string, _
 		return nil, err
 	} else if !present {
 		changes = append(changes, "ADD IF NOT EXISTS "+stampColumn)
+	}
+	if present, err = c.findVerdictColumn(ctx); err != nil {
+		return nil, err
+	} else if !present {
+		changes = append(changes, "ADD IF NOT EXISTS "+verdictColumn)
 	}
 	if present, c.keepsEras, err = c.findEraColumns(ctx, c.conn, "UPDATE"); !present {
 		changes = append(changes, "ADD IF NOT EXISTS "+erasColumn, "ADD IF NOT EXISTS "+consumerColumn)

@@ -58,5 +58,5 @@ func (c *connection) rowOf(batch *api.ReadingBatch, i int) row {
 			tags = append(tags, &api.Tag{Name: c.spell(tag.Name), Value: c.spell(tag.Value)})
 		}
 	}
-	return row{Reading: r, shard: batch.Shard, meterType: c.spell(batch.TypeOf(i)), externalID: c.spell(r.Labels.GetExternalId()), tags: api.TagsAsJSON(tags)}
+	return row{Reading: r, shard: batch.Shard, meterType: c.spell(batch.TypeOf(i)), externalID: c.spell(r.Labels.GetExternalId()), tags: api.TagsAsJSON(tags), keepsRescues: c.verdicts != nil}
 }

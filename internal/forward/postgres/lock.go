@@ -89,7 +89,11 @@ func (c *connection) lockCursors(ctx context.Context, tx pgx.Tx) (client.Cursors
 }
 
 func (t *Table) readCursors(ctx context.Context, conn *pgx.Conn) (client.Cursors, error) {
-	rows, _ := conn.Query(ctx, "SELECT shard, next_offset FROM "+t.cursors.Sanitize()) // ForEachRow has the error
+	rows, _ := conn.Query(ctx, "SELECT shard, next_offset FROM "+t.cursors.Sanitize()) // cursorsIn has the error
+	return cursorsIn(rows)
+}
+
+func cursorsIn(rows pgx.Rows) (client.Cursors, error) {
 	stored := client.Cursors{}
 	var shard uint32
 	var offset uint64

@@ -34,7 +34,7 @@ CREATE TABLE IF NOT EXISTS %[2]s (
 	shard       integer PRIMARY KEY,
 	next_offset bigint NOT NULL,
 	cluster     text   NOT NULL,
-	` + stampColumn + `, ` + erasColumn + `, ` + consumerColumn + `
+	` + stampColumn + `, ` + erasColumn + `, ` + consumerColumn + `, ` + verdictColumn + `
 );
 COMMENT ON TABLE %[2]s IS 'Reweave feed cursors, version 2'`
 
@@ -120,10 +120,12 @@ type connection struct {
 	first     client.Cursors // those that it has given an empty table
 	eras      client.Eras    // as of Open
 
-	keepsStamps  bool                 // in the cursor table
-	keepsEras    bool                 // the same
-	unstorable   map[rune]bool        // for each character beyond ASCII that has been tried
-	complainedAt map[string]time.Time // of a table's missing columns
+	keepsStamps   bool                 // in the cursor table
+	keepsVerdicts bool                 // the same
+	verdicts      client.Cursors       // as it last stored them, or nil until it keeps rescues
+	keepsEras     bool                 // the same
+	unstorable    map[rune]bool        // for each character beyond ASCII that has been tried
+	complainedAt  map[string]time.Time // of a table's missing columns
 }
 
 // toPrimary returns settings that pass over a host which is silent or read-only, unless the operator has chosen otherwise.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/ops/report"
 )
 
 // Profiles are those that a report covers.
@@ -45,6 +46,9 @@ type Report struct {
 	Types    []TypeFigures    `json:"types"`
 	Stations []StationFigures `json:"stations"`
 	Biases   []Bias           `json:"biases"`
+	// ReadRate is counted, and not estimated. If it was asked for and is missing, NoReadRate says why.
+	ReadRate   *report.ReadRate `json:"read_rate,omitempty"`
+	NoReadRate string           `json:"no_read_rate,omitempty"`
 }
 
 // Basis says what a report rests on.

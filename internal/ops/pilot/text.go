@@ -51,6 +51,11 @@ func (r *Report) WriteText(out io.Writer) error {
 		return quoted[1 : len(quoted)-1], t.Figures
 	})
 	writeTable(w, "STATION", r.Stations, func(s StationFigures) (string, Figures) { return s.Station.String(), s.Figures })
+	if rate := r.ReadRate; rate != nil {
+		fmt.Fprintf(w, "\n%s\nThose figures are counted, with the meters as they are. No profile could add more than %.2f points to the share without repair.\n", rate, 100*(1-rate.ShareWithoutRepair))
+	} else if r.NoReadRate != "" {
+		fmt.Fprintf(w, "\nThe share of meters that were read is left out: %s.\n", r.NoReadRate)
+	}
 	fmt.Fprint(w, "\nIntervals are 95%. They leave out these biases:\n")
 	for _, b := range r.Biases {
 		fmt.Fprintf(w, "- %s (%s): %s\n", strings.ReplaceAll(b.Name, "_", " "), effects[b.Effect], b.Text)

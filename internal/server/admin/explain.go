@@ -197,7 +197,7 @@ func (p PeerService) Trace(ctx context.Context, r *control.TraceRequest) (*api.E
 	}
 	found.Verdicts = verdicts[max(0, len(verdicts)-tracedVerdicts):]
 	found.Complete = (found.Complete || len(found.Readings) > 0) && complete && len(verdicts) < tracedVerdicts
-	found.KeptFromUnixMs = max(p.keptFrom(s, s.Readings, record.ReadingTime), p.keptFrom(s, s.Verdicts, record.VerdictTime))
+	found.KeptFromUnixMs = max(hosted.KeptFrom(s, s.Readings, record.ReadingTime), hosted.KeptFrom(s, s.Verdicts, record.VerdictTime))
 	return found, err
 }
 

@@ -141,7 +141,7 @@ func (p PeerService) SearchHistory(ctx context.Context, r *control.HistoryReques
 				return false
 			},
 		})
-		found.ReadingsFromUnixMs = p.keptFrom(s, s.Readings, record.ReadingTime)
+		found.ReadingsFromUnixMs = hosted.KeptFrom(s, s.Readings, record.ReadingTime)
 		return err
 	})
 	searches.Try(func() (err error) {
@@ -157,7 +157,7 @@ func (p PeerService) SearchHistory(ctx context.Context, r *control.HistoryReques
 					newest.admits(record.VerdictTime(stored))
 			},
 		})
-		found.FailuresFromUnixMs = p.keptFrom(s, s.Verdicts, record.VerdictTime)
+		found.FailuresFromUnixMs = hosted.KeptFrom(s, s.Verdicts, record.VerdictTime)
 		return err
 	})
 	if err := searches.Wait(); err != nil {
@@ -237,23 +237,4 @@ func (p PeerService) searchVerdicts(ctx context.Context, s *hosted.Shard, q feed
 		}
 	}
 	return decoder.Verdicts(), complete, err
-}
-
-// keptFrom returns a time from which on a feed has deleted no record, or 0 if it has deleted none. It may still have earlier ones.
-func (p PeerService) keptFrom(s *hosted.Shard, f *feed.Feed, timeOf func(record []byte) int64) (unixMs int64) {
-	numbered := f.Numbered()
-	oldest, err := numbered.Oldest()
-	position, _ := numbered.Forks().Resume(oldest)
-	switch {
-	case err != nil || position == 0:
-		return 0
-	case numbered.Expired(numbered.Forks().Offset(position - 1)):
-		return hosted.ExpiredBy(s).UnixMilli()
-	}
-	// They went early, for room. It takes the latest of the oldest block, since a station's backlog bears earlier times.
-	run, _ := numbered.NewReader().Read(oldest) // the search has met any error
-	for _, record := range run.All() {
-		unixMs = max(unixMs, timeOf(record))
-	}
-	return cmp.Or(unixMs, p.Process.Wall().UnixMilli())
 }

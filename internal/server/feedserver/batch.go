@@ -113,12 +113,12 @@ func (f *follower) sendBatch(out *sharedStream, limit uint64, due bool) (sent bo
 	if f.feed == f.Verdicts {
 		b.rest = &api.VerdictBatch{
 			Shard: uint32(f.number), NextOffset: f.offset, EndOffset: end, Sealed: sealed, Children: children,
-			History: f.historyAt(f.offset), EarlierCursor: earlier, EarlierHistory: earlierHistory,
+			History: f.historyAt(f.offset), EarlierCursor: earlier, EarlierHistory: earlierHistory, ReadingsEnd: f.readingsEnd(),
 		}
 	} else {
 		b.rest = &api.ReadingBatch{
 			Shard: uint32(f.number), NextOffset: f.offset, EndOffset: end, Sealed: sealed, Children: children, Replay: f.replay, Types: types,
-			History: f.historyAt(f.offset), EarlierCursor: earlier, EarlierHistory: earlierHistory,
+			History: f.historyAt(f.offset), EarlierCursor: earlier, EarlierHistory: earlierHistory, KeptFromUnixMs: f.keptFrom(),
 		}
 	}
 	f.atOldest = false
@@ -131,6 +131,21 @@ func (f *follower) sendBatch(out *sharedStream, limit uint64, due bool) (sent bo
 		err = errLastBatch
 	}
 	return true, err
+}
+
+// readingsEnd must follow fill. An entry's readings show before its verdicts.
+func (f *follower) readingsEnd() uint64 {
+	if !f.lateCopiesOnly {
+		return 0
+	}
+	return f.Readings.End()
+}
+
+func (f *follower) keptFrom() (unixMs int64) {
+	if !f.atOldest || f.KeptFrom == nil {
+		return 0
+	}
+	return f.KeptFrom()
 }
 
 // fill gives a batch about so many bytes of the next records that lie before limit.

@@ -69,6 +69,8 @@ type Replica struct {
 	Children func() []uint32
 	// Visit has read called with the shard's state, unless it returns false.
 	Visit func(read func(*shard.State)) bool
+	// KeptFrom, if set, is as in api.ReadingBatch.
+	KeptFrom func() (unixMs int64)
 	// Carry, if set, takes a rider until stop is called.
 	Carry func(*Rider) (stop func())
 }
@@ -118,7 +120,7 @@ func (s *Server) GetTopology(ctx context.Context, _ *api.GetTopologyRequest) (*a
 	}
 	return &api.Topology{
 		Version: top.Version, ReadingBytes: top.ReadingBytes, OtherReadingBytes: top.OtherReadingBytes, Nodes: top.Nodes, Shards: top.Shards,
-		Metadata: top.Metadata, MetadataGroup: top.MetadataGroup, Revoked: topology.NodeRevocations(top), Histories: histories,
+		Metadata: top.Metadata, MetadataGroup: top.MetadataGroup, Revoked: topology.NodeRevocations(top), Histories: histories, Level: top.Level,
 		Recoveries: topology.RecallsFor(top, func(name string) bool { return checkName(ctx, name) == nil }),
 	}, nil
 }

@@ -224,7 +224,8 @@ func (set *Set) Feeds(number uint32) (*feedserver.Replica, error) {
 	}
 	return &feedserver.Replica{
 		Readings: s.Readings.Numbered(), Verdicts: s.Verdicts.Numbered(), Incomplete: s.mender.readings.lacking, Visit: s.Visit,
-		Erased: s.Erased, Children: s.Children, Format: set.env.Format,
+		KeptFrom: s.readingsKeptFrom,
+		Erased:   s.Erased, Children: s.Children, Format: set.env.Format,
 		InTouch: s.mayAnswer, Carry: s.riders.add,
 		Replaced: func() bool {
 			return generation != s.generation.Load() || set.groups[number].Load() != s.Group || outpaced()
