@@ -41,10 +41,10 @@ func ParseDevAddr(s string) (DevAddr, error) {
 	return DevAddr(binary.BigEndian.Uint32(b[:])), nil
 }
 
-func (a DevAddr) String() string { return fmt.Sprintf("%08x", uint32(a)) }
+func (a DevAddr) String() string { return string(appendHex(make([]byte, 0, 8), uint64(a), 4)) }
 
 // MarshalText implements encoding.TextMarshaler.
-func (a DevAddr) MarshalText() ([]byte, error) { return []byte(a.String()), nil }
+func (a DevAddr) MarshalText() ([]byte, error) { return appendHex(nil, uint64(a), 4), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (a *DevAddr) UnmarshalText(text []byte) (err error) {
@@ -64,10 +64,17 @@ func ParseEUI64(s string) (EUI64, error) {
 	return EUI64(binary.BigEndian.Uint64(b[:])), nil
 }
 
-func (e EUI64) String() string { return fmt.Sprintf("%016x", uint64(e)) }
+func (e EUI64) String() string { return string(appendHex(make([]byte, 0, 16), uint64(e), 8)) }
 
 // MarshalText implements encoding.TextMarshaler.
-func (e EUI64) MarshalText() ([]byte, error) { return []byte(e.String()), nil }
+func (e EUI64) MarshalText() ([]byte, error) { return appendHex(nil, uint64(e), 8), nil }
+
+// appendHex takes a number's lowest bytes. A forwarder writes five such names for each reading, so fmt is too slow.
+func appendHex(dst []byte, number uint64, bytes int) []byte {
+	var all [8]byte
+	binary.BigEndian.PutUint64(all[:], number)
+	return hex.AppendEncode(dst, all[8-bytes:])
+}
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (e *EUI64) UnmarshalText(text []byte) (err error) {

@@ -38,7 +38,9 @@ const (
 	// A transaction has about mostLateCopies, and one with none only moves the cursors.
 	mostLateCopies                   = 1024
 	takeBackEvery, moveVerdictsEvery = time.Second, time.Minute
-	afterRefusal, askForLevelEvery   = 10 * time.Second, 10 * time.Second
+	// The nodes unpack several verdicts for each reading. So a backlog of readings goes first, but not until the verdicts expire.
+	backlogGoesFirst               = 10 * time.Minute
+	afterRefusal, askForLevelEvery = 10 * time.Second, 10 * time.Second
 )
 
 // lateCopies brings them from the verdicts to a store, over one connection.
@@ -53,6 +55,7 @@ type lateCopies struct {
 
 	mu     sync.Mutex
 	stored client.Cursors // of the readings
+	ends   client.Cursors // of their feeds, as last heard
 	copies []*api.Verdict
 	read   client.Cursors // of the verdicts, as far as copies has them
 }
@@ -63,7 +66,7 @@ func newLateCopies(from Source, conn StoreConn) *lateCopies {
 	if !keeps {
 		return nil
 	}
-	l := &lateCopies{Source: from, keeper: keeper, from: make(chan client.Cursors, 1), movedAt: time.Now(), stored: client.Cursors{}, read: client.Cursors{}}
+	l := &lateCopies{Source: from, keeper: keeper, from: make(chan client.Cursors, 1), movedAt: time.Now(), stored: client.Cursors{}, ends: client.Cursors{}, read: client.Cursors{}}
 	l.noteLevel(from.topology)
 	return l
 }
@@ -85,6 +88,11 @@ func (l *lateCopies) follow(ctx context.Context) {
 		return
 	}
 	l.Adopt(&place)
+	for began := time.Now(); l.isBehind() && time.Since(began) < backlogGoesFirst; {
+		if !rest(ctx, takeBackEvery) {
+			return
+		}
+	}
 	for {
 		options := client.ReadOptions{Cursors: place.Cursors, Eras: place.Eras, Share: l.Share, LateCleanCopiesOnly: true, Concurrent: true}
 		err := l.Client.ReadVerdicts(ctx, options, func(b *api.VerdictBatch) error { return l.add(ctx, b, &place) })
@@ -97,6 +105,17 @@ func (l *lateCopies) follow(ctx context.Context) {
 			return
 		}
 	}
+}
+
+func (l *lateCopies) isBehind() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for shard, end := range l.ends {
+		if end > l.stored[shard]+leastCommit {
+			return true
+		}
+	}
+	return len(l.ends) == 0
 }
 
 func rest(ctx context.Context, length time.Duration) (goesOn bool) {
@@ -156,7 +175,7 @@ func (l *lateCopies) commit(ctx context.Context, committed []*api.ReadingBatch) 
 	}
 	l.mu.Lock()
 	for _, b := range committed {
-		l.stored[b.Shard] = b.NextOffset
+		l.stored[b.Shard], l.ends[b.Shard] = b.NextOffset, max(l.ends[b.Shard], b.EndOffset)
 	}
 	copies, read := slices.Clip(l.copies), maps.Clone(l.read)
 	l.mu.Unlock()

@@ -6,10 +6,13 @@ import (
 	"bufio"
 	"flag"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -46,7 +49,7 @@ func BenchmarkTools(b *testing.B) {
 			fmt.Print(log)
 		}
 	}
-	programs := []string{binary}
+	programs, sent := []string{binary}, 0
 	if *toolsEarlier != "" {
 		programs = slices.Repeat([]string{binary, *toolsEarlier}, 3)
 	}
@@ -56,13 +59,14 @@ func BenchmarkTools(b *testing.B) {
 			if skipped.MatchString(name) {
 				return
 			}
-			argv := append(c.forwardArgs(args...), "--name", consumerName+"/"+name)
+			probes := must(localcluster.FreeAddress())
+			argv := append(c.forwardArgs(args...), "--name", consumerName+"/"+name, "--http", probes)
 			if place := map[string]string{"postgres": "--table", "kafka": "--topic"}[args[0]]; run > 0 && place != "" {
 				argv = append(argv, place, name)
 			}
 			argv[0] = program
 			p := start(b, argv...)
-			c.time(args[0]+", by "+filepath.Base(program), p, func() bool { return c.unconfirmed(name) == 0 })
+			c.time(args[0]+", by "+filepath.Base(program), p, func() bool { return forwardedBy(probes) >= sent })
 			check(p.Stop(b.Context()))
 		}
 	}
@@ -85,7 +89,7 @@ func BenchmarkTools(b *testing.B) {
 	for c.acked.Load() < int64(readings) {
 		time.Sleep(10 * time.Millisecond)
 	}
-	stop()
+	sent = stop()
 
 	oldest, ended := fleet.EUI(0).String(), time.Now()
 	for _, line := range []string{
@@ -95,13 +99,14 @@ func BenchmarkTools(b *testing.B) {
 		"meters set " + externalID(1) + " --interval 15m",
 		"tail --no-follow", "tail --no-follow --audit", "tail --no-follow --meter " + externalID(0), "tail --no-follow --audit --meter " + oldest,
 		"tail --no-follow --since " + ended.Add(-time.Second).Format(time.RFC3339), "tail --no-follow --station 0000000000000001",
-		"meters export", "meters export --json",
+		"meters export", "meters export --json", "report --read-within 3",
 	} {
 		command(line, strings.Fields(line)...)
 	}
 	list = writeList(dir, min(meters, 1_000_000), "dev_eui,interval", func(meter uint32) string { return fmt.Sprintf("0x%v,1h", fleet.EUI(meter)) })
 	command("meters set --list, of a million", "meters", "set", "--list", list)
 	backlog("postgres", db.url)
+	command("report --read-within 3 --postgres", "report", "--read-within", "3", "--postgres", db.url)
 	command("restore", "restore", backup, filepath.Join(dir, "restored"), "--postgres", db.url)
 	check(os.RemoveAll(filepath.Join(dir, "restored")))
 
@@ -144,6 +149,22 @@ func (c *cluster) time(name string, p *localcluster.Process, done func() bool) {
 	fmt.Printf("%-50s %7.2f s %7.2f s of CPU %5d MB, nodes %7.2f s of CPU\n",
 		name, time.Since(began).Seconds(), used.CPU.Seconds(), used.PeakResident/1e6, (nodesCPU() - before).Seconds())
 }
+
+// forwardedBy asks a forwarder for its count, which is sooner than its confirmations.
+func forwardedBy(probes string) (count int) {
+	time.Sleep(50 * time.Millisecond)
+	response, err := http.Get("http://" + probes + "/metrics")
+	if err != nil {
+		return 0
+	}
+	defer response.Body.Close()
+	if found := forwardedCount.FindSubmatch(must(io.ReadAll(response.Body))); found != nil {
+		count = int(must(strconv.ParseFloat(string(found[1]), 64)))
+	}
+	return count
+}
+
+var forwardedCount = regexp.MustCompile(`reweave_forward_readings_total\{.*\} (.*)`)
 
 // externalID gives serial numbers that are in another order than the EUIs.
 func externalID(meter uint32) string { return fmt.Sprintf("W-%010d", uint64(meter)*7919%1_000_000_007) }

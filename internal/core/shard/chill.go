@@ -31,6 +31,8 @@ func Cold(s *State) *cold.View { return &s.cold.View }
 type Labeller interface {
 	HasLabels() bool
 	Labels(euis []uint64) ([]cold.Label, error)
+	IndexIsDue() bool
+	MakeIndex(goesOn func() bool) error
 }
 
 // LabelsIn returns a shard's.

@@ -258,8 +258,8 @@ type reading struct {
 
 	Evidence *evidence.Record `json:"evidence"`
 
-	ExternalID *string           `json:"external_id"`
-	Tags       map[string]string `json:"tags"`
+	ExternalID *string         `json:"external_id"`
+	Tags       json.RawMessage `json:"tags"`
 }
 
 func (c *connection) record(shard uint32, r *api.Reading, meterType string) *kgo.Record {
@@ -271,7 +271,7 @@ func (c *connection) record(shard uint32, r *api.Reading, meterType string) *kgo
 	if len(r.AppSKeyFingerprint) > 0 {
 		value.Fingerprint = new(hex.EncodeToString(r.AppSKeyFingerprint))
 	}
-	if value.Tags = api.TagMap(r.Labels.GetTags()); r.Labels.GetExternalId() != "" {
+	if value.Tags = api.TagsAsJSON(r.Labels.GetTags()); r.Labels.GetExternalId() != "" {
 		value.ExternalID = &r.Labels.ExternalId
 	}
 	if meterType != "" {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/google/uuid"
 
 	"fernmoor.example/reweave/api"
@@ -50,7 +51,7 @@ type tags struct {
 	Ciphertext  []byte `json:"reweaveCiphertext,omitempty"`
 	Fingerprint string `json:"reweaveAppSKeyFingerprint,omitempty"`
 
-	Own map[string]string `json:",embed"` // the meter's, whose names never begin with "reweave"
+	Own jsontext.Value `json:",embed"` // the meter's, whose names never begin with "reweave"
 }
 
 type rxInfo struct {
@@ -117,7 +118,7 @@ func JSON(application string, r *api.Reading, replay bool) []byte {
 		DeduplicationID: deduplicationID(r),
 		Time:            time.UnixMilli(r.TimeUnixMs).UTC(),
 		DeviceInfo: deviceInfo{application, r.Labels.GetExternalId(), frame.EUI64(r.DevEui).String(),
-			tags{Session: frame.EUI64(r.Session).String(), Recovered: strconv.FormatBool(r.Recovered), Own: api.TagMap(r.Labels.GetTags())}},
+			tags{Session: frame.EUI64(r.Session).String(), Recovered: strconv.FormatBool(r.Recovered), Own: api.TagsAsJSON(r.Labels.GetTags())}},
 		DevAddr: frame.DevAddr(r.DevAddr).String(),
 		ADR:     r.Adr, FCnt: r.Fcnt, FPort: r.GetFport(), Confirmed: r.Confirmed,
 		Data: append([]byte{}, r.Payload...), // "" rather than null
@@ -144,7 +145,7 @@ func JSON(application string, r *api.Reading, replay bool) []byte {
 			float32(semtech.SNR(report, radio)), radio.Chan, radio.Rfch, binary.BigEndian.AppendUint32(nil, report.Tmst), crcStatus[report.Crc]})
 		e.TxInfo = txInfoOf(report)
 	}
-	payload, _ := json.Marshal(&e, json.Deterministic(true)) // fails only for a time past the year 9999
+	payload, _ := json.Marshal(&e, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)) // fails only for a time past the year 9999. It need not check the names
 	return payload
 }
 

@@ -61,11 +61,11 @@ type reading struct {
 }
 
 type labels struct {
-	ExternalID string            `json:"external_id,omitempty"`
-	Tags       map[string]string `json:"tags,omitempty"`
+	ExternalID string          `json:"external_id,omitempty"`
+	Tags       json.RawMessage `json:"tags,omitempty"`
 }
 
-func labelsOf(l *api.Labels) labels { return labels{l.GetExternalId(), api.TagMap(l.GetTags())} }
+func labelsOf(l *api.Labels) labels { return labels{l.GetExternalId(), api.TagsAsJSON(l.GetTags())} }
 
 type verdict struct {
 	Shard       uint32      `json:"shard"`

@@ -47,20 +47,17 @@ func (f *follower) addLabels(ctx context.Context, b *batch) error {
 
 // appendLabelled copies encoded records, and adds a label to the one at each start.
 func appendLabelled(dst, records []byte, starts []int, labels []cold.Label) []byte {
-	copied := 0
+	copied, label := 0, make([]byte, 0, 256)
 	for i, start := range starts {
 		if labels[i] == "" {
 			continue
 		}
 		_, _, tagSize := protowire.ConsumeTag(records[start:])
 		fields, size := protowire.ConsumeBytes(records[start+tagSize:])
-		message := labels[i].Message()
-		labelSize := message.SizeVT()
+		label = labels[i].AppendMessage(label[:0])
 		dst = append(dst, records[copied:start+tagSize]...)
-		dst = protowire.AppendVarint(dst, uint64(len(fields)+protowire.SizeTag(labelsField)+protowire.SizeBytes(labelSize)))
-		dst = protowire.AppendVarint(protowire.AppendTag(append(dst, fields...), labelsField, protowire.BytesType), uint64(labelSize))
-		dst = slices.Grow(dst, labelSize)[:len(dst)+labelSize]
-		_, _ = message.MarshalToSizedBufferVT(dst) // it has just the room
+		dst = protowire.AppendVarint(dst, uint64(len(fields)+protowire.SizeTag(labelsField)+protowire.SizeBytes(len(label))))
+		dst = protowire.AppendBytes(protowire.AppendTag(append(dst, fields...), labelsField, protowire.BytesType), label)
 		copied = start + tagSize + size
 	}
 	return append(dst, records[copied:]...)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/store/archive"
 )
@@ -54,6 +56,22 @@ func (l Label) Tags() []*api.Tag {
 // Message returns its parts.
 func (l Label) Message() *api.Labels { return &api.Labels{ExternalId: l.ExternalID(), Tags: l.Tags()} }
 
+// AppendMessage appends Message's encoding, and allocates nothing.
+func (l Label) AppendMessage(dst []byte) []byte {
+	text := func(dst []byte, field protowire.Number, value string) []byte {
+		return protowire.AppendString(protowire.AppendTag(dst, field, protowire.BytesType), value)
+	}
+	id, rest, more := strings.Cut(string(l), tagMark)
+	for dst = text(dst, 1, id); more; {
+		var tag string
+		tag, rest, more = strings.Cut(rest, tagMark)
+		name, value, _ := strings.Cut(tag, "=")
+		size := 2*protowire.SizeTag(2) + protowire.SizeBytes(len(name)) + protowire.SizeBytes(len(value))
+		dst = text(text(protowire.AppendVarint(protowire.AppendTag(dst, 2, protowire.BytesType), uint64(size)), 1, name), 2, value)
+	}
+	return dst
+}
+
 // ErrSplit says that a store's records have gone to two others.
 var ErrSplit = errors.New("the shard has been split")
 
@@ -72,11 +90,12 @@ func (s *Store) Labels(euis []uint64) ([]Label, error) {
 		s.sharing.RUnlock()
 		return nil, nil
 	}
-	labels, archived, keys := make([]Label, len(euis)), make(map[uint64]labelInBatch, len(euis)), make([]uint32, 0, len(euis))
+	labels, archived := make([]Label, len(euis)), map[uint64]labelInBatch{}
+	var keys []uint32
 	for i, eui := range euis {
 		if value, has := s.find(idName(eui)); has {
 			labels[i] = Label(value)
-		} else if batches > 0 {
+		} else if labels[i], has = s.index.find(eui); !has && batches > 0 {
 			archived[eui], keys = labelInBatch{}, append(keys, idName(eui).key())
 		}
 	}
@@ -86,6 +105,7 @@ func (s *Store) Labels(euis []uint64) ([]Label, error) {
 	} else if len(keys) == 0 {
 		return labels, nil
 	}
+	s.labelsRead.Add(int64(len(keys)))
 	slices.Sort(keys)
 	err := stored.Find(batches, slices.Compact(keys), func(r archive.Record) {
 		if n := name(r.Name()); n.kind() == idKind {

@@ -16,6 +16,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fernmoor.example/reweave/frame"
@@ -69,9 +70,11 @@ type View struct {
 // Store holds a shard's cold records.
 type Store struct {
 	View
-	// sharing is held to change what Labels reads: the records, the secrets, the archive, anyID and split.
-	sharing sync.RWMutex
-	split   bool
+	// sharing is held to change what Labels reads: the records, the secrets, the archive, anyID, split and the index.
+	sharing    sync.RWMutex
+	split      bool
+	index      *labelIndex
+	labelsRead atomic.Int64 // from the archive, since an index was last due
 }
 
 // New returns an empty one, whose archive is in memory.
@@ -81,7 +84,7 @@ func New() *Store { return &Store{View: View{records: records{}, archive: archiv
 func (s *Store) ArchiveInto(a Archive) {
 	s.sharing.Lock()
 	defer s.sharing.Unlock()
-	s.archive = a
+	s.archive, s.index = a, nil
 }
 
 // PurgeBefore returns what archive.Image needs.
@@ -158,6 +161,7 @@ func (s *Store) Spill() {
 	batch := slices.DeleteFunc(s.inOrder(), wasRecalled)
 	s.sharing.Lock()
 	defer s.sharing.Unlock()
+	s.noteSpill(batch)
 	if len(batch) > 0 || s.purging {
 		s.secrets = s.with(batch)
 		for i, r := range batch {
@@ -189,7 +193,7 @@ func (s *Store) Split(whole codec.Range, clock time.Duration, lower, upper *Stor
 	}
 	s.sharing.Lock()
 	defer s.sharing.Unlock()
-	s.View, s.split = View{records: records{}, archive: s.archive}, true
+	s.View, s.split, s.index = View{records: records{}, archive: s.archive}, true, nil
 }
 
 // AppendHead appends nothing for a store that has never had a record, and otherwise:
