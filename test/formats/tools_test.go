@@ -94,7 +94,7 @@ func TestAKafkaTopicGoesOnFromTheStoredPosition(t *testing.T) {
 	for len(records) < 2 {
 		records = append(records, earlier.PollFetches(t.Context()).Records()...)
 	}
-	const gained = `,"type":"w2","profile":"lean","ciphertext":"","app_s_key_fingerprint":null,"no_app_s_key":false,"relayed":false,"time_uncertain":false,"evidence":{"frame":null,"phy_payload":null,"copies":[{"station":"00800000a0001234","frame":null,"hz":0,"data_rate":0,"rssi":0,"snr":0}]}}`
+	const gained = `,"type":"w2","profile":"lean","ciphertext":"","app_s_key_fingerprint":null,"no_app_s_key":false,"relayed":false,"time_uncertain":false,"evidence":{"frame":null,"phy_payload":null,"copies":[{"station":"00800000a0001234","frame":null,"hz":0,"data_rate":0,"rssi":0,"snr":0}]},"external_id":null,"tags":null}`
 	if got := fmt.Sprintf("%s %s %s", records[1].Key, records[1].Headers, records[1].Value); got != "70b3d57ed0000001 [{reweave-version 1}] "+strings.TrimSuffix(kafkaReading, "}")+gained {
 		t.Errorf("the record is now %s", got)
 	}

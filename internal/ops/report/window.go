@@ -27,7 +27,7 @@ func NewWindow(days int, until string, zone *time.Location, now time.Time) (Wind
 	}
 	today := dateOf(now.In(zone))
 	last, err := time.Parse(time.DateOnly, until)
-	switch span, notSpan := parseSpan(until); {
+	switch span, notSpan := ParseSpan(until); {
 	case until == "" || strings.EqualFold(until, "today"):
 		last = today
 	case notSpan == nil && strings.HasSuffix(until, "d"): // days of the calendar, however long
