@@ -176,6 +176,8 @@ func TestBrowserFollowsTheCluster(t *testing.T) {
 	b.until(`Math.abs(parseFloat(document.querySelector("#rescued .figure span").textContent) - 480) < 48`)
 	b.until(`Math.abs(parseFloat(document.querySelector("#lost .figure span").textContent) - 120) < 24`)
 	b.sees("#meters", "70b3d57ed0000001")
+	b.sees("#meters", "W-"+markup+"district="+markup)
+	b.sees("#recent", "W-"+markup)
 	b.counts("#shards .healthy", fakeShards+1)
 
 	b.counts(".byte.wrong", 13)

@@ -33,6 +33,8 @@ type view struct {
 	Stations    []station           `json:"stations"`
 	WorstMeters []report.WorstMeter `json:"worst_meters"`
 	Recoveries  []explain.Packet    `json:"recoveries"`
+	// Labels has those of the meters in the last two lists.
+	Labels map[frame.EUI64]report.Labels `json:"labels,omitempty"`
 
 	at time.Time // of the poll that gave it
 }
@@ -71,7 +73,8 @@ func (m *monitor) poll(ctx context.Context, source Source) {
 	asked := time.Now()
 	cluster, err := health.Ask(ctx, source, &api.StatusRequest{Detail: true})
 	if err == nil {
-		m.observe(cluster, m.clock.read(cluster, asked, time.Now()))
+		now := m.clock.read(cluster, asked, time.Now())
+		m.observe(cluster, now, labelsOfListed(ctx, source, cluster))
 		return
 	}
 	stale := *m.latest.Load()
@@ -81,11 +84,11 @@ func (m *monitor) poll(ctx context.Context, source Source) {
 	m.latest.Store(&stale)
 }
 
-func (m *monitor) observe(cluster *api.ClusterStatus, now time.Time) {
+func (m *monitor) observe(cluster *api.ClusterStatus, now time.Time, labels map[frame.EUI64]report.Labels) {
 	before := m.latest.Load()
 	lengths := topology.Lengths(cluster.Topology)
 	assessed := health.Assess(cluster, now)
-	v := &view{Health: &assessed, at: now, History: before.History,
+	v := &view{Health: &assessed, at: now, History: before.History, Labels: labels,
 		Stations: m.stations.update(cluster, now), WorstMeters: worstMeters(cluster), Recoveries: recoveries(lengths, cluster)}
 	var p point
 	var known bool

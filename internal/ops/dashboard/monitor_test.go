@@ -14,7 +14,7 @@ import (
 )
 
 func observe(m *monitor, s *api.ClusterStatus, second int) *view {
-	m.observe(s, time.Unix(int64(second), 0))
+	m.observe(s, time.Unix(int64(second), 0), nil)
 	return m.latest.Load()
 }
 

@@ -37,7 +37,7 @@ func TestAViewerWorksBehindTheManualsLoginProxy(t *testing.T) {
 	s, dir := newSite(t), t.TempDir()
 	path := func(name string) string { return filepath.Join(dir, name) }
 	s.offer(s.station(), s.join(fakeMeter, 0x26000001), 3, time.Time{}, 0)
-	must(s.admin.ConfigureMeters(t.Context(), slices.Values([]*api.Meter{{DevEui: fakeMeter, ExternalId: new(serial)}})))
+	must(s.admin.ConfigureMeters(t.Context(), slices.Values([]*api.Meter{{DevEui: fakeMeter, ExternalId: new(serial), Tags: []*api.Tag{{Name: "district", Value: "<b>Süd"}}}})))
 	must(0, provision.Issuer{Authority: s.Authority, Servers: s.Servers(), ValidFor: time.Hour}.Issue(pki.Identity{Role: pki.Viewer, Name: "desk"}, path("desk.pem")))
 
 	inner, outer := must(localcluster.FreeAddress()), must(localcluster.FreeAddress())
@@ -69,6 +69,7 @@ func TestAViewerWorksBehindTheManualsLoginProxy(t *testing.T) {
 	b.enter("meter", serial)
 	b.click("#meter-choice button")
 	b.sees("#history", "70b3d57ed0000001 has the external id "+serial)
+	b.sees("#history", "Its tags are district=<b>Süd.")
 	b.save("behind-proxy")
 	if tab := b.inNewTab(); tab.text("location.pathname") != "/reweave/" {
 		t.Errorf("the page is at %s", tab.text("location.href"))

@@ -38,6 +38,9 @@ type Story struct {
 	ExpiredBefore time.Time `json:"expired_before,omitzero"`
 	// Erased says that the meter has been erased, and that its earlier records are withheld.
 	Erased bool `json:"erased,omitempty"`
+	// ExternalID and Tags are the meter's.
+	ExternalID string            `json:"external_id,omitempty"`
+	Tags       map[string]string `json:"tags,omitempty"`
 	// Verified is set if a stored reading's tag was checked again.
 	Verified *bool `json:"verified,omitempty"`
 }
@@ -89,7 +92,7 @@ var reasons = map[api.Reason]string{
 
 // Tell turns the cluster's answer into a story.
 func Tell(lengths frame.Lengths, asked *api.ExplainRequest, e *api.Explanation) Story {
-	s := Story{Version: 1, Packets: []Packet{}, Complete: e.Complete}
+	s := Story{Version: 1, Packets: []Packet{}, Complete: e.Complete, ExternalID: e.Meter.GetExternalId(), Tags: api.TagMap(e.Meter.GetTags())}
 	chosen, others := chooseSession(lengths, asked, e)
 	if chosen.info != nil {
 		s.Session = sessionName(chosen.info.Session)
@@ -122,6 +125,9 @@ func Tell(lengths frame.Lengths, asked *api.ExplainRequest, e *api.Explanation) 
 			" with the meter's address and no legible counter. The meter's history has their times.")
 	}
 	s.Summary = append(s.Summary, aboutSessions(e.Meter, chosen, others)...)
+	if s.ExternalID != "" {
+		s.Summary = append(s.Summary, "The meter's external id is "+s.ExternalID+".")
+	}
 	for _, other := range others {
 		s.OtherSessions = append(s.OtherSessions, sessionName(other.info.Session))
 	}

@@ -1,6 +1,6 @@
 // The cluster's state: problems, nodes, shards, consumers and worst-served meters.
 
-import { $, details, element, fill, fillUnlessInUse, link, prose, table } from "./draw.js";
+import { $, details, element, fill, fillUnlessInUse, link, prose, table, tagsOf } from "./draw.js";
 import { bytes, count, plural, when } from "./numbers.js";
 
 const risks = { safe: "data is safe", at_risk: "data at risk", losing: "losing data" };
@@ -57,9 +57,11 @@ export function showHealth(health, loads) {
 }
 
 // Only a shard's leader surveys its meters.
-export function showMeters(meters, groups) {
+export function showMeters(meters, groups, labels) {
   const unled = groups.filter((g) => !g.metadata && !g.sealed && !g.leader).length;
   const remark = unled ? `Cannot tell for the meters of ${plural(unled, "shard")} with no leader.` : meters.length ? "" : "None so far.";
-  const rows = meters.map((m) => [link({ meter: m.dev_eui }, "mono", m.dev_eui), m.profile, count(m.lost), count(m.rescued)]);
-  fillUnlessInUse($("#meters"), ...(remark ? [element("p", "quiet", remark)] : []), ...(rows.length ? [table(["Meter", "Profile", "Lost", "Rescued"], rows)] : []));
+  const labelled = meters.some((m) => labels[m.dev_eui]), headings = ["Meter", "Profile", "Lost", "Rescued", ...(labelled ? ["External id", "Tags"] : [])];
+  const rows = meters.map((m) => [link({ meter: m.dev_eui }, "mono", m.dev_eui), m.profile, count(m.lost), count(m.rescued),
+    ...(labelled ? [labels[m.dev_eui]?.external_id ?? "", tagsOf(labels[m.dev_eui])] : [])]);
+  fillUnlessInUse($("#meters"), ...(remark ? [element("p", "quiet", remark)] : []), ...(rows.length ? [table(headings, rows)] : []));
 }

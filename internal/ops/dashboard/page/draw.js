@@ -85,3 +85,6 @@ export function surface(canvas) {
   pen.font = "11px " + getComputedStyle(canvas).fontFamily;
   return { pen, width, height };
 }
+
+// tagsOf takes anything that may have a meter's labels.
+export const tagsOf = (labels) => Object.entries(labels?.tags ?? {}).map((tag) => tag.join("=")).join(", ");

@@ -40,10 +40,10 @@ async function refresh() {
       start();
     }
     showHealth(view.health, view.loads);
-    showMeters(view.worst_meters ?? [], view.health.groups);
+    showMeters(view.worst_meters ?? [], view.health.groups, view.labels ?? {});
     showRates(view.history ?? [], view.health);
     showStations(view.stations);
-    showRecoveries(view.recoveries ?? []);
+    showRecoveries(view.recoveries ?? [], view.labels ?? {});
     if (!view.error) endOutage();
   } catch (error) {
     latest.error = error;

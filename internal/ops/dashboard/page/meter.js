@@ -1,6 +1,6 @@
 // One meter's sessions, readings, gaps and failed copies.
 
-import { $, element, fill, link, table } from "./draw.js";
+import { $, element, fill, link, table, tagsOf } from "./draw.js";
 import { count, plural, when } from "./numbers.js";
 import { follow, showAnswer } from "./route.js";
 
@@ -25,6 +25,7 @@ function describe(history, wanted) {
   const counts = `${count(history.delivered)} delivered, ${count(history.lost)} lost, ${forgotten}${overdue}${plural(history.failed_copies, "failed copy", "failed copies")}`;
   return [
     ...(history.external_id ? [element("p", "", "Meter ", element("span", "mono", history.dev_eui), " has the external id ", element("span", "mono", history.external_id), ".")] : []),
+    ...(history.tags ? [element("p", "", `Its tags are ${tagsOf(history)}.`)] : []),
     element("p", "", history.at_least ? "At least " : "", element("b", "", counts),
       ` ${period || "in all that is kept"}. `,
       history.last_reading ? `Its last reading ${byThen}was at ${when(history.last_reading)}.` : `No reading of it ${byThen}is kept.`),

@@ -20,7 +20,7 @@ const supplied = (packet) => (packet.expected_payload ? `${count(packet, predict
 const placeOf = (p) => ({ eui: p.dev_eui, fcnt: p.fcnt, session: p.session });
 
 // showRecoveries lists the latest recoveries, and opens one if no packet is open or being asked for.
-export function showRecoveries(packets) {
+export function showRecoveries(packets, labels) {
   recent = packets;
   const typing = $("#lookup").matches(":focus-within") || [...new FormData($("#lookup")).values()].some(Boolean);
   if (!place().eui && !typing && packets.length) {
@@ -28,6 +28,7 @@ export function showRecoveries(packets) {
     go(placeOf(packets.reduce((best, p) => (sources(p) > sources(best) ? p : best))), { replace: true });
   }
   fillUnlessInUse($("#recent"), ...packets.map((p) => link(placeOf(p), "", element("div", "mono", p.dev_eui),
+    ...(labels[p.dev_eui]?.external_id ? [element("div", "mono id", labels[p.dev_eui].external_id)] : []),
     element("div", "quiet", `${plural(p.copies.length, "copy", "copies")}, ${supplied(p)}`))));
 }
 

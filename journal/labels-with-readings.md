@@ -1,0 +1,33 @@
+# External ids and tags with every reading
+
+## The problem
+
+A utility bills by serial number and reports by district, and its table had only EUIs. External ids lay in the cold archive of each meter's home, which its EUI chooses. A reading lies in the shard that its address chooses. So the two meet nowhere, and the only way to read an id was a command through the log.
+
+The limits were these: nothing more in `Apply` or in a feed's record for each reading, no forwarder over a tenth slower at 27 million meters, and an erasure must cover it all.
+
+## Options
+
+| where the join happens | why it lost |
+|---|---|
+| In `Apply`, from a copy beside the session | Every reading would pay on three replicas, whether or not anybody asks, and every join would have to carry the label to another shard. |
+| In the forwarder, from a copy of all labels | Each forwarder and standby would load hundreds of megabytes at its start, and need a feed of changes. No erasure could reach a copy on its disk. |
+| In the forwarder, by a call for each group of readings | It adds a round trip to each group, and a hook in five places. `tail` confirms batch by batch, so it would make a call for every 130 readings. |
+| **In the node, as it sends a batch** | Chosen. One flag serves every reader, and a replay too. The look-up runs beside the forwarder's own work. |
+
+Only the last was built, so there are no figures for the others.
+
+## How it works
+
+Tags share the id's record, so a shard's rules did not change, one read gives both, and one deletion erases both. Only the registry knows the form, and it refuses tags below level 7, where a node would take them for a part of the id.
+
+A stream with `with_labels` notes each record's meter, looks them up, and appends a field to the encoded records. The node asks its own replica of a home, or else the leader, and then any replica that is behind. If none answers, the readings wait, since a row with no id may never be billed. A fleet with no labels never waits.
+
+The look-up takes a read lock on the cold store, and does not visit the shard's goroutine. A batch has meters of every home, so visits would cost the square of the number of shards.
+
+## The wrong guess: the disk would do
+
+I expected about 3 µs for a label from the page cache. The first build cost the nodes about 8, even at a million meters: a batch of 130 readings opens every run of twelve archives, and reads and checks 4 KB from each for each meter. With nodes, forwarder and target on two cores, Kafka's backlog of 300,000 took 5.2, 6.2 and 5.2 s, against 3.2, 4.3 and 4.2 s without labels.
+
+So a replica that has read 4,096 labels from its archive packs them all into memory, in spare time. Groups of 16 store each EUI and id against the one before, and tags as a number in a table of sets. `BenchmarkLabelIndex` has one shard's share of 27 million: 12.1 bytes a meter with ids in no order, and 0.75 µs a search. That is 330 MB on a node that has every shard. Changes lie in a map beside it. A purge drops the index, so an erased label leaves memory when it leaves the disk.
+
