@@ -158,4 +158,4 @@ The changes from 90a6546 to 09e6d40 were read for the fault tests, the audit and
 
 ## What this check leaves out
 
-Fernmoor's load and fleet, and so the pause of a large shard's split. Full disks, long round trips, vouching, accepted loss, backups, and anything that takes hours. [The page on testing](../../docs/testing.md#what-checks-each-promise) names the tests that cover them.
+Fernmoor's load and fleet, and so the pause of a large shard's split. Full disks, long round trips, vouching, accepted loss, backups, and anything that takes hours. [The page on testing](../../test/README.md#what-checks-each-promise) names the tests that cover them.

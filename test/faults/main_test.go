@@ -2,7 +2,7 @@
 
 // Package faults runs real nodes under load, breaks them, and audits all that
 // stations and consumers saw. It knows the server only by its API, its command
-// line and its docs. docs/testing.md says how to run it.
+// line and its docs. test/README.md says how to run it.
 package faults
 
 import (

@@ -11,7 +11,7 @@ import (
 // Kind names a way in which a history can break the promises.
 type Kind string
 
-// The kinds of violation. docs/testing.md says which promise each one breaks.
+// The kinds of violation. test/README.md says which promise each one breaks.
 const (
 	// Wrong: a reading that is not what a meter sent.
 	Wrong Kind = "wrong"
