@@ -103,17 +103,6 @@ func checkLabels(m *api.Meter) error {
 	return nil
 }
 
-// only returns those of the meters that a call has stored.
-func (ids externalIDs) only(refs []*control.SessionRef, stored storing) externalIDs {
-	kept := make(externalIDs, len(ids))
-	for _, ref := range refs {
-		if id, given := ids[ref.DevEui]; given && !stored.leftOut(ref) {
-			kept[ref.DevEui] = id
-		}
-	}
-	return kept
-}
-
 func (g Registry) readExternalIDs(ctx context.Context, euis []uint64) (map[uint64]cold.Label, error) {
 	homes, err := control.Scatter(ctx, g.Shards, euis, g.homeOf, func(euis []uint64) *control.Command {
 		return &control.Command{Op: &control.Command_ReadIds{ReadIds: &control.ReadIDs{DevEuis: euis}}}
@@ -133,13 +122,17 @@ func (g Registry) setExternalIDs(ctx context.Context, ids externalIDs, dropped .
 	if len(ids) == 0 {
 		return nil
 	}
-	euis := slices.Sorted(maps.Keys(ids))
-	before, err := g.readExternalIDs(ctx, euis)
+	before, err := g.readExternalIDs(ctx, slices.Sorted(maps.Keys(ids)))
 	if err != nil {
 		return err
 	}
+	return g.changeExternalIDs(ctx, ids, before, dropped...)
+}
+
+// changeExternalIDs is that, given the labels that the call has read.
+func (g Registry) changeExternalIDs(ctx context.Context, ids externalIDs, before map[uint64]cold.Label, dropped ...*control.ExternalID) (err error) {
 	var changed, added []*control.ExternalID
-	for _, eui := range euis {
+	for _, eui := range slices.Sorted(maps.Keys(ids)) {
 		label, err := ids[eui].applyTo(before[eui])
 		if err != nil {
 			return invalid(&api.Meter{DevEui: eui}, err)

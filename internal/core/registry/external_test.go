@@ -311,3 +311,25 @@ func TestTagsThatCannotBeStoredAreRefused(t *testing.T) {
 		t.Errorf("beside nodes that would take it for a part of the id, a tag gave %v", code)
 	}
 }
+
+// Its kept frames are delivered as soon as its session is stored.
+func TestAMeterHasItsLabelBeforeItsSessionAndNoIDLeadsToARefusedOne(t *testing.T) {
+	for commands, done := 0, false; !done; commands++ {
+		c, g := newCluster(3)
+		mustPut(t, g, joined(1, 1))
+		c.left = commands
+		_, err := put(t, g, with(joined(1, 1), &api.Meter{DevEui: 2, ExternalId: new("twin")}), with(joined(3, 1), &api.Meter{ExternalId: new("new")}))
+		c.left, done = -1, status.Code(err) == codes.AlreadyExists
+		var sessions uint64
+		for _, state := range c.states {
+			sessions += state.Totals().Sessions
+		}
+		if label, _ := g.LabelOf(t.Context(), 3); sessions > 1 && label != "new" {
+			t.Fatalf("after %d commands the session is stored, and its label is %q", commands, label)
+		}
+		found, _ := g.FindMeters(t.Context(), &api.FindMetersRequest{ExternalIds: []string{"twin"}})
+		if label, _ := g.LabelOf(t.Context(), 2); len(found.Meters) > 0 || done && label != "" {
+			t.Fatalf("after %d commands the refused meter has %q, and its id finds %v", commands, label, found)
+		}
+	}
+}

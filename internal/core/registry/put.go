@@ -122,6 +122,10 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 	if err := g.addLengthsOf(ctx, meters); err != nil {
 		return nil, err
 	}
+	labels, err := g.labelFirst(ctx, ids, refs)
+	if err != nil {
+		return nil, err
+	}
 	var stored storing
 	var former formers
 	listed, err := g.enrol(ctx, refs)
@@ -145,14 +149,15 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 			g.OnAppKeyChange(change)
 		}
 	}
-	if ids = ids.only(listed.refs, stored); err == nil {
+	judged := slices.Clone(listed.refs)
+	if err == nil {
 		err = g.tidy(ctx, meters, listed, stored)
 	}
 	if err == nil {
 		err = g.keepLengthsOf(ctx, meters)
 	}
 	if err == nil {
-		err = g.setExternalIDs(ctx, ids)
+		err = g.labelStored(ctx, labels, judged, stored)
 	}
 	if err != nil {
 		return nil, withProgress(err, &api.PutMetersResponse{Added: response.Added, Rekeyed: response.Rekeyed, Pending: response.Pending, AppKeysChanged: response.AppKeysChanged})
