@@ -24,26 +24,6 @@ func (s *bitset) setSpan(of span) {
 	}
 }
 
-// before returns the last set bit below one, or -1.
-func (s *bitset) before(at int) int {
-	for at--; at >= 0; at = at&^63 - 1 {
-		if rest := s[at>>6] << (63 - at&63); rest != 0 {
-			return at - bits.LeadingZeros64(rest)
-		}
-	}
-	return -1
-}
-
-// after returns the first set bit above one, or the end.
-func (s *bitset) after(at, end int) int {
-	for at++; at < end; at = at | 63 + 1 {
-		if rest := s[at>>6] >> (at & 63); rest != 0 {
-			return at + bits.TrailingZeros64(rest)
-		}
-	}
-	return end
-}
-
 func (s *bitset) load(data []byte) {
 	var padded [8 * maxWords]byte
 	copy(padded[:], data)

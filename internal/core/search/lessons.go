@@ -41,6 +41,9 @@ type turn struct {
 // sample takes the first copies of an inbox, however bad their damage. It is safe for concurrent use.
 func (l *lessons) sample() bool { return l.offered.Add(1) <= lessonsPerSecond/8 }
 
+// wanted reports whether sample would take another. It is safe for concurrent use.
+func (l *lessons) wanted() bool { return l.offered.Load() < lessonsPerSecond/8 }
+
 func (l *lessons) consider(c *Copy, now time.Duration) {
 	hadTurn := func(t turn) bool { return t.station == c.Report.Station() && now < t.ends }
 	if now < l.next || !c.sampled || c.again() || slices.ContainsFunc(l.turns[:], hadTurn) {

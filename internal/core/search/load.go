@@ -27,6 +27,7 @@ func (p *Pool) Pace() leader.Pace {
 	level := p.cfg.Level()
 	pace := paces[level]
 	pace.Probing = !p.prices.faint.solvent() && (level > admit.Calm || p.cfg.Predicts())
+	pace.Learning = p.lessons.wanted()
 	return pace
 }
 

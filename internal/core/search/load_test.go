@@ -66,8 +66,8 @@ func TestCopiesWaitLongerForTheirSiblingsAtEachLevel(t *testing.T) {
 			r.setLevel(level)
 			paces = append(paces, r.pools[0].Pace())
 		}
-		long := leader.Pace{Wait: timing.SiblingsCome, Choosy: true}
-		if want := []leader.Pace{{}, {Wait: 100 * time.Millisecond}, long, long}; !slices.Equal(paces, want) {
+		long := leader.Pace{Wait: timing.SiblingsCome, Choosy: true, Learning: true}
+		if want := []leader.Pace{{Learning: true}, {Wait: 100 * time.Millisecond, Learning: true}, long, long}; !slices.Equal(paces, want) {
 			t.Errorf("it asked for %v, want %v", paces, want)
 		}
 	})

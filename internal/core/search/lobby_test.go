@@ -66,7 +66,7 @@ func TestACopyInTheLobbyGetsTheVerdictOfALateSibling(t *testing.T) {
 				heard[0]++
 			}
 			h := r.hear(1, heard)
-			if !h.ForLobby() {
+			if !h.faint {
 				t.Fatal("it is not in the lobby")
 			}
 			r.wait(late)

@@ -131,7 +131,6 @@ type Pool struct {
 	earshot       earshot.Map
 	unusual       unusualTables
 	prices        prices
-	lobby         lobby
 
 	// Shards hand over copies and findings under a lock of their own, so that
 	// they never wait for grouping.
@@ -179,7 +178,7 @@ func (p *Pool) SetLongest(f *frame.Format) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.each.Store(int64(copyBytes(f)))
-	p.index.limit = p.room() - p.room()/inboxShare - p.room()/lobbyShare/lobbyCopiesEach
+	p.index.limit = p.room() - p.room()/inboxShare
 	p.index.crowd = min(p.index.limit, usualBytes*3/4/copyBytes(f))
 }
 
@@ -193,7 +192,7 @@ const inboxShare = 8
 func (p *Pool) Bytes() int { return p.fixedBytes + p.taken()*int(p.each.Load()) }
 
 // taken returns how much of the room is in use.
-func (p *Pool) taken() int { return int(p.copies.Load() + p.lobby.count.Load()/lobbyCopiesEach) }
+func (p *Pool) taken() int { return int(p.copies.Load()) }
 
 func (p *Pool) now() time.Duration { return p.cfg.Now() }
 
@@ -250,17 +249,13 @@ func (c *Copy) forRepair(l *frame.Layout) repair.Copy {
 // cluster, whose receipts wait for the slowest of many leaders.
 func (p *Pool) Add(c *Copy) {
 	explained := c.finding() != nil
-	if c.Request != nil && !explained && c.Request.ForLobby() {
-		c.arrived = p.now()
-		p.addToLobby(c)
-		return
-	}
 	if c.sampled = c.Request != nil && p.lessons.sample(); explained && !c.sampled {
 		return
 	}
 	layout := c.Report.Layout(p.cfg.Format)
 	c.addr, c.plain, c.arrived = layout.NwkAddr(c.Report.Frame()), layout.IsStandard(), p.now()
 	if c.Request != nil && !explained {
+		c.advertised, c.advertisedAfter = c.Request.Lead == leader.Advertised, p.reroutes()
 		p.claim(c)
 		if c.faint = c.Request.Faint(); c.faint {
 			p.prices.faint.made.Add(1)
@@ -310,10 +305,9 @@ func (p *Pool) found(sources []serial, encoded []byte) {
 // be held.
 func (p *Pool) readInbox(now time.Duration) {
 	p.inboxMu.Lock()
-	arrivals, findings, forLobby := p.arrivals, p.findings, p.lobby.fresh
-	p.arrivals, p.findings, p.lobby.fresh, p.roused = nil, nil, nil, false
+	arrivals, findings := p.arrivals, p.findings
+	p.arrivals, p.findings, p.roused = nil, nil, false
 	p.inboxMu.Unlock()
-	p.tendLobby(forLobby, now)
 	p.lessons.offered.Store(0)
 	for _, f := range findings {
 		p.noteSource(f)

@@ -125,7 +125,7 @@ func (t *task) noteSenders(g *group, hurried bool) {
 			}
 		}
 		// A foreign frame is a meter's only if its end was hit, and then its address seldom is too. A plain one has its prefix beside its address.
-		if c.unmatched && c.Request != nil && (!c.Request.Foreign || !hurried || c.plain) {
+		if c.unmatched && c.Request != nil && !c.sought() && (!c.Request.Foreign || !hurried || c.plain) {
 			t.unsought = append(t.unsought, c)
 		}
 		c.unmatched = false

@@ -11,6 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
@@ -48,6 +50,7 @@ type rig struct {
 	// large says that each pool knows only some shards, and advertised counts the copies that they have asked about.
 	large      atomic.Bool
 	advertised atomic.Int32
+	lookingUp  atomic.Bool
 	// lengths are those that are registered. The pools take hints from arrivals, which only a test fills.
 	lengths  atomic.Pointer[frame.Lengths]
 	arrivals *arrivals.Table
@@ -69,6 +72,7 @@ type rig struct {
 type heldCopy struct {
 	*leader.SearchRequest        // nil if its leader knew it at once
 	verdict               []byte // the frame that it was found to be
+	faint                 bool   // it is kept in the lobby
 }
 
 func leaderOf(number int) uint32 { return uint32(number % nodes) }
@@ -92,8 +96,10 @@ func run(t *testing.T, test func(t *testing.T, r *rig)) {
 		}
 		for number := range r.leaders {
 			state := shard.New(format, feedFunc(func([]byte) {}), feedFunc(r.noteVerdict))
+			state.SetArrivals(r.arrivals)
 			r.leaders[number] = shard.NewLeader(state, 0, 0, leader.Settings{
 				Budget: verify.NewBudget(0, 2500), MaxHeld: 1 << 16, RecentBytes: 1 << 16, Noise: r.pools[leaderOf(number)].NoiseTest(),
+				LookUp: r.lookUps(number),
 			})
 			r.leaders[number].Raise(levels.Newest)
 		}
@@ -101,6 +107,18 @@ func run(t *testing.T, test func(t *testing.T, r *rig)) {
 		stop()
 		running.Wait()
 	})
+}
+
+// lookUps notes the request of each copy in a shard's lobby, as offer does for the others.
+func (r *rig) lookUps(number int) leader.LookUp {
+	lookUp := r.pools[leaderOf(number)].LookUps(number)
+	return func(request *leader.SearchRequest, age record.Age, look leader.Look) leader.Lead {
+		h := r.held[request.Report.ID()]
+		h.SearchRequest, h.faint = request, look != leader.LookEverywhere
+		r.lookingUp.Store(true)
+		defer r.lookingUp.Store(false)
+		return lookUp(request, age, look)
+	}
 }
 
 // newPool also returns what runs its one worker.
@@ -197,6 +215,14 @@ func (r *rig) resolve(number int, resolution *control.Resolution) {
 }
 
 func (r *rig) refer(s *control.Stray) {
+	if r.lookingUp.Load() { // which a leader does under r.mu
+		go r.consider(proto.CloneOf(s))
+	} else {
+		r.consider(s)
+	}
+}
+
+func (r *rig) consider(s *control.Stray) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.referrals++
@@ -213,11 +239,25 @@ func (r *rig) refer(s *control.Stray) {
 // wait lets time pass, with the pulses that a node gives its pool.
 func (r *rig) wait(d time.Duration) {
 	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		r.tendLobbies()
 		for _, pool := range r.pools {
 			pool.Pulse()
 		}
 	}
 	synctest.Wait()
+}
+
+func (r *rig) tendLobbies() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for number, l := range r.leaders {
+		if l.InLobby() == 0 {
+			continue
+		}
+		for _, request := range r.commit(number).Searches {
+			r.pools[leaderOf(number)].Add(&search.Copy{Shard: number, Number: request.Number, Report: request.Report, Origin: leaderOf(number) + 1, Request: request})
+		}
+	}
 }
 
 func (r *rig) random(n int) []byte {

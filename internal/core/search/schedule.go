@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/timing"
 )
 
@@ -207,9 +208,9 @@ func (c *Copy) showsMeter() bool {
 	return c.Request == nil || !c.Request.Foreign && !c.Request.Counters.Vacant()
 }
 
-func (c *Copy) spare() bool { return c.Request != nil && c.Request.Spare }
+func (c *Copy) spare() bool { return c.Request != nil && c.Request.Funds == leader.Spare }
 
-func (c *Copy) solvent() bool { return c.Request != nil && c.Request.Solvent }
+func (c *Copy) solvent() bool { return c.Request != nil && c.Request.Funds >= leader.Solvent }
 
 // instant is the pool's clock in the form that a rate.Limiter takes.
 func instant(now time.Duration) time.Time { return time.Unix(0, int64(now)) }

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"slices"
 	"testing"
 
 	"fernmoor.example/reweave/api"
@@ -15,11 +14,10 @@ func addrOf(s *leader.SearchRequest) frame.NwkAddr {
 	return s.Report.Layout(frame.Default()).NwkAddr(s.Report.Frame())
 }
 
-// lobbied takes the copies for the lobby out of r.searches, and counts them. It must follow them before a better copy does.
-func (r *rig) lobbied() int {
-	before := len(r.searches)
-	r.searches = slices.DeleteFunc(r.searches, (*leader.SearchRequest).ForLobby)
-	return before - len(r.searches)
+// lobbied counts the copies that have gone to the lobby as faint since the last call.
+func (r *rig) lobbied() (n int) {
+	n, r.faint = r.faint, 0
+	return n
 }
 
 func TestAPressedSearchGetsOnlyWhatSiblingsLeaveUnexplained(t *testing.T) {

@@ -43,6 +43,8 @@ type rig struct {
 	log                [][]byte
 	now, appliedAt     time.Duration
 	searches           []*leader.SearchRequest
+	faint              int // see lobbied
+	lookUpGives        leader.Lead
 	answers            []leader.Answer
 	gather             func(*retry.Round)
 	reports            uint64
@@ -93,6 +95,12 @@ func (r *rig) lead() {
 		KeepSettings: r.keepSettings(), Sweeping: leader.Sweeping{Sweep: sweep, ArchiveAt: r.archiveAt, Spare: r.spare},
 		Budget: budget, MaxHeld: 1000, IgnoreDrift: r.ample,
 		Noise: func(record.Report, *frame.Layout) bool { return false },
+		LookUp: func(_ *leader.SearchRequest, _ record.Age, look leader.Look) leader.Lead {
+			if look == leader.LookHere {
+				r.faint++
+			}
+			return max(r.lookUpGives, leader.NoLead)
+		},
 	})
 	index := new(retry.Index)
 	r.gather = func(round *retry.Round) { r.must(index.Gather(round, r.kept.read, 0)) }

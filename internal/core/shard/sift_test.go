@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 // newCrowd has eight meters at one address, whose last reading had the counter 100. Its search takes no faint copy.
@@ -39,7 +40,7 @@ func TestOnlyTheMeterThatACopyIsLikeGoesToTheSearch(t *testing.T) {
 	for sender := range 8 {
 		r, crowd := newCrowd(t)
 		r.offer(garbledFrom(30, r.heard(crowd[sender], 101+uint32(sender%3), 0)))
-		if len(r.searches) != 1 || r.searches[0].ForLobby() || len(r.searches[0].Senders) != 1 || r.searches[0].Senders[0].AppKey != crowd[sender].session.AppSKey {
+		if len(r.searches) != 1 || r.lobbied() > 0 || len(r.searches[0].Senders) != 1 || r.searches[0].Senders[0].AppKey != crowd[sender].session.AppSKey {
 			t.Errorf("for meter %d the searches are %+v", sender, r.searches)
 		}
 	}
@@ -47,7 +48,7 @@ func TestOnlyTheMeterThatACopyIsLikeGoesToTheSearch(t *testing.T) {
 
 func TestACopyThatIsLikeNoMeterGoesToTheLobbyOnlyIfItAlsoLacksThePrefix(t *testing.T) {
 	r, crowd := newCrowd(t)
-	if r.offer(garbledFrom(4, r.heard(crowd[0], 101, 0))); len(r.searches) != 1 || !r.searches[0].ForLobby() || r.searches[0].Senders != nil {
+	if r.offer(garbledFrom(4, r.heard(crowd[0], 101, 0))); len(r.searches) > 0 || r.lobbied() != 1 {
 		t.Fatalf("the searches for noise are %+v", r.searches)
 	}
 	// This one has missed more readings than the sift allows for. It takes the other along.
@@ -81,5 +82,24 @@ func TestTheSiftFollowsABacklog(t *testing.T) {
 	r.wait(time.Second)
 	if r.offer(garbledFrom(30, r.heard(m, 102, 0))); r.lobbied() > 0 || len(r.searches) != 1 || len(r.searches[0].Senders) != 1 {
 		t.Errorf("the searches are %+v", r.searches)
+	}
+}
+
+func TestACopyThatIsReferredIsSearchedOnlyIfThatBringsNothing(t *testing.T) {
+	for _, answered := range []bool{false, true} {
+		r, crowd := newCrowd(t)
+		r.lookUpGives = leader.Referred
+		sent := r.heard(crowd[0], 120, 0) // which the sift does not allow for
+		r.offer(damaged(r.heard(crowd[0], 120, 0)))
+		if r.wait(timing.SiblingsCome / 2); len(r.searches) > 0 {
+			t.Fatalf("before any answer, the searches are %+v", r.searches)
+		}
+		if answered {
+			r.offer(sent)
+		}
+		r.wait(timing.SiblingsCome)
+		if searched := len(r.searches) == 1 && len(r.searches[0].Senders) == len(crowd); searched == answered || r.leader.InLobby() > 0 {
+			t.Errorf("answered %t: the searches are %+v, and %d copies wait", answered, r.searches, r.leader.InLobby())
+		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/registry"
@@ -48,6 +47,7 @@ type term struct {
 
 	unanswered map[leader.RequestID]routing.Request
 	riding     map[leader.RequestID]*feedserver.Rider
+	mending    map[leader.RequestID]*search.Copy // referred copies whose frames are on their way into the log
 	lastID     leader.RequestID
 	unsent     [][]byte        // entries that the group has yet to take
 	sentAt     []time.Duration // of each entry that is not applied
@@ -61,7 +61,7 @@ type term struct {
 
 func (t *term) begin() {
 	t.order, t.unanswered = registry.NewOrder(t.env.ID, t.env.ticketClock()), map[leader.RequestID]routing.Request{}
-	t.riding = map[leader.RequestID]*feedserver.Rider{}
+	t.riding, t.mending = map[leader.RequestID]*feedserver.Rider{}, map[leader.RequestID]*search.Copy{}
 	t.carryOut(t.leader.Output())
 	t.proposeFork()
 }
@@ -76,6 +76,9 @@ func (t *term) applied(events *leader.Events) {
 func (t *term) end() {
 	for _, id := range slices.Sorted(maps.Keys(t.unanswered)) {
 		t.unanswered[id].Decline()
+	}
+	for _, id := range slices.Sorted(maps.Keys(t.mending)) {
+		t.env.Pool.Add(t.mending[id])
 	}
 }
 
@@ -156,6 +159,11 @@ func (t *term) answer(a leader.Answer) {
 		}
 		return
 	}
+	if c := t.mending[a.To]; c != nil {
+		delete(t.mending, a.To)
+		t.mended(c, a.Moved)
+		return
+	}
 	r := t.unanswered[a.To]
 	delete(t.unanswered, a.To)
 	t.splitting = t.splitting && (r.Kind != routing.Execute || !control.IsSplit(r.Body))
@@ -223,24 +231,6 @@ func (t *term) resolve(body []byte) {
 					t.env.Pool.ReferTo(heard.Finding, t.number, number, r)
 				}
 			}
-		}
-	}
-}
-
-// consider serves a referral.
-func (t *term) consider(from uint32, body []byte) {
-	var stray control.Stray
-	if stray.UnmarshalVT(body) != nil || !t.env.Router.Map().Has(int(stray.Shard)) {
-		return
-	}
-	for report := range record.Reports(stray.Report) {
-		finding, senders := t.leader.Consider(frame.NwkAddr(stray.Sender), report)
-		if finding != nil {
-			t.told.Held, t.told.Finding = append(t.told.Held[:0], stray.Held), finding.Append(t.told.Finding[:0])
-			t.told.Vouched = report.Frame()
-			t.env.Router.Resolve(int(stray.Shard), &t.told)
-		} else if len(senders) > 0 {
-			t.env.Pool.Add(search.CopyOf(from, &stray, report, senders))
 		}
 	}
 }

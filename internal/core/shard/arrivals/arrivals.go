@@ -4,6 +4,7 @@ package arrivals
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 	"sync/atomic"
 
 	"fernmoor.example/reweave/frame"
@@ -86,6 +87,13 @@ func (a *Table) Take(b *Batch) {
 		}
 	}
 	b.hashes, b.addrs = b.hashes[:0], b.addrs[:0]
+}
+
+// Has reports whether Sender may know a copy with some hashes.
+func (a *Table) Has(hashes []uint64) bool {
+	return a != nil && slices.ContainsFunc(hashes, func(hash uint64) bool {
+		return hash != 0 && (atomic.LoadUint64(a.cell(hash))^hash<<nwkAddrBits)>>nwkAddrBits == 0
+	})
 }
 
 // Sender returns the address of the frame that a copy is of, if the copy shows another.

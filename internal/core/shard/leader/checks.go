@@ -112,7 +112,7 @@ func (c *checks) sort(s *shown) api.RefusalReason {
 		return taken
 	}
 	sound := r.CRC() != api.RadioCRC_RADIO_CRC_BAD
-	if f, ok := c.recent.match(nwkAddr, data); ok && sound {
+	if f, ok := c.recent.match(nwkAddr, data, c.recent.horizon(r)); ok && sound {
 		f.Frame = nil
 		c.log.Judged(r, &f)
 		return taken
@@ -310,6 +310,13 @@ func (c *checks) try(now time.Duration, request *control.Candidates, wanted func
 			}
 			c.shard.Sessions.Warm(c.addrs[i:])
 		}
+		switch proof, outcome := c.tryForeseen(now, request, newest.Payer(), layout, i); outcome {
+		case holds:
+			return c.recover(now, request, candidate, layout, proof)
+		case fails:
+			continue
+		case open:
+		}
 		meters := c.metersFor(request, scope, layout, frame.DevAddr(c.addrs[i]), c.lows[i], candidate.Likely, wanted)
 		if len(meters) == 0 {
 			continue
@@ -342,7 +349,6 @@ func (c *checks) recover(now time.Duration, request *control.Candidates, candida
 	}
 	c.log.Recovered(proof, candidate.Frame, sources, expected, came)
 	c.heardAt(proof.Session, lastOf(sources).Station())
-	c.passOnHearings()
 	return true
 }
 

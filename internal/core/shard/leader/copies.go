@@ -107,7 +107,7 @@ func (s *sighting) hasSource(data []byte) bool {
 // sibling returns the finding for the recent frame at an address that a damaged report is a copy of. It leaves out those before a position in t.recent.
 func (t *term) sibling(addr frame.NwkAddr, r record.Report, since uint64) (record.Finding, bool) {
 	var presumed bool
-	f, found := t.recent.find(addr, since, func(f record.Finding, seen sighting) (is bool) {
+	f, found := t.recent.find(addr, since, t.recent.horizon(r), func(f record.Finding, seen sighting) (is bool) {
 		is, presumed = t.isCopy(r, addr, &f, &seen)
 		return is
 	})

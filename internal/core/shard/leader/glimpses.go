@@ -56,8 +56,8 @@ func (g *glimpses) noteDamaged(u shown, reason api.Reason) {
 	g.newest[u.addr] = int32(len(g.damaged))
 }
 
-// run has each frame that it rebuilds tried. That need be only with its sender, since the search will try all meters if it fails.
-func (g *glimpses) run(try func(request *control.Candidates, sendersNext uint32)) {
+// run has each frame that it rebuilds tried.
+func (g *glimpses) run(try func(*control.Candidates)) {
 	for i := 0; i < len(g.intact) && len(g.newest) > 0; i++ {
 		delete(g.newest, g.intact[i])
 	}
@@ -73,8 +73,8 @@ func (g *glimpses) run(try func(request *control.Candidates, sendersNext uint32)
 		}
 		g.warm(batch)
 		for _, newest := range batch {
-			if g.rebuild(newest) {
-				try(&g.request, g.sendersNext)
+			if request := g.rebuild(newest); request != nil {
+				try(request)
 			}
 		}
 		batch = batch[:0]
@@ -95,8 +95,8 @@ func (g *glimpses) warm(batch []damagedCopy) {
 	g.ahead.Read()
 }
 
-// rebuild fills in the request, if it finds the frame of the copies at one address.
-func (g *glimpses) rebuild(newest damagedCopy) bool {
+// rebuild is rebuildFrom for the copies at one address.
+func (g *glimpses) rebuild(newest damagedCopy) *control.Candidates {
 	reports := append(make([]record.Report, 0, repair.MaxCopies), newest.report)
 	for at := newest.before; at > 0 && len(reports) < cap(reports); at = g.damaged[at-1].before {
 		if r := g.damaged[at-1].report; len(r.Frame()) == len(newest.report.Frame()) && !slices.ContainsFunc(reports, func(o record.Report) bool { return o.Station() == r.Station() }) {
@@ -104,9 +104,9 @@ func (g *glimpses) rebuild(newest damagedCopy) bool {
 		}
 	}
 	slices.Reverse(reports)
-	g.copies, g.frames = g.copies[:0], g.frames[:0]
+	g.frames = g.frames[:0]
 	for _, r := range reports {
-		g.copies, g.frames = append(g.copies, repair.Copy{Frame: r.Frame(), SF: r.SF()}), append(g.frames, r.Frame())
+		g.frames = append(g.frames, r.Frame())
 	}
 	// A copy that looks like a meter's is nearly always that of the only one at its address.
 	scope := g.scopeOf(newest.report, false)
@@ -119,21 +119,29 @@ func (g *glimpses) rebuild(newest damagedCopy) bool {
 	for _, r := range rows {
 		g.senders = g.appendSender(g.senders, r, len(newest.report.Frame()), scope, true)
 	}
-	m := g.picker.PickNear(infer.Match{}, g.copies, g.senders)
+	return g.rebuildFrom(reports, g.senders)
+}
+
+// rebuildFrom returns a request with the frame of some reports, or nil. It is valid until the next call.
+func (g *glimpses) rebuildFrom(reports []record.Report, senders []infer.Sender) *control.Candidates {
+	g.copies = g.copies[:0]
+	for _, r := range reports {
+		g.copies = append(g.copies, repair.Copy{Frame: r.Frame(), SF: r.SF()})
+	}
+	m := g.picker.PickNear(infer.Match{}, g.copies, senders)
 	if !m.Certain() {
-		return false
+		return nil
 	}
 	found := g.glimpser.Glimpse(g.copies, &m)
 	if found.Frame == nil {
-		return false
+		return nil
 	}
-	g.candidate.Frame, g.candidate.Likely = found.Frame, found.Likely
 	q := &g.request
-	g.sendersNext = m.Next
-	q.Candidates, q.Reports = append(q.Candidates[:0], &g.candidate), q.Reports[:0]
+	g.candidate.Frame, g.candidate.Likely, g.sendersNext = found.Frame, found.Likely, m.Next
+	q.Candidates, q.Reports, q.Epochs = append(q.Candidates[:0], &g.candidate), q.Reports[:0], q.Epochs[:0]
 	q.ExpectedSession, q.ExpectedNext, q.Expected = m.Session, m.FCnt+1, g.glimpser.Expected()
 	for _, r := range reports {
 		q.Reports = r.AppendAs(q.Reports, g.shard.Format, m.Layout.Code())
 	}
-	return true
+	return q
 }

@@ -96,6 +96,8 @@ type Settings struct {
 	IgnoreDrift bool
 	// Pace, if it is set, returns what the search asks for now.
 	Pace func() Pace
+	// LookUp, if it is set, serves the lobby.
+	LookUp LookUp
 	// Hampered, if it is set, reports whether the search may lack answers from other shards or nodes.
 	Hampered func() bool
 	// LatestEpoch, if it is set, returns the latest that the node has seen any shard in.
@@ -267,6 +269,29 @@ func (l *Leader) Consider(addr frame.NwkAddr, r record.Report) (*record.Finding,
 	return nil, l.searches.sendersAt(addr, r, l.scopeOf(r, false), false)
 }
 
+// Mend takes a glimpse at a copy for which Consider has given senders. It reports false at once unless that gives
+// a frame whose tag holds. Otherwise it answers as Try does, and Consider will then know the copy.
+func (l *Leader) Mend(now time.Duration, id RequestID, r record.Report, age record.Age, senders []infer.Sender) bool {
+	if l.shard.Sealed() || l.Shut != nil && l.Shut() || OutlastsHold(age.WaitedS) {
+		return false
+	}
+	request := l.glimpses.rebuildFrom([]record.Report{r}, senders)
+	if request == nil {
+		return false
+	}
+	request.Epochs = append(request.Epochs, uint32(age.Epoch))
+	return l.tryGlimpse(now, id, request)
+}
+
+// tryGlimpse tries only the sender, since the search will try all meters if it fails.
+func (l *Leader) tryGlimpse(now time.Duration, id RequestID, request *control.Candidates) bool {
+	found := l.checks.try(now, request, func(next uint32) bool { return next == l.glimpses.sendersNext })
+	if found {
+		l.recoveries = append(l.recoveries, id)
+	}
+	return found
+}
+
 // Troubled returns the meters whose frames give no readings, as api.MostTroubled does.
 func (l *Leader) Troubled() []*api.TroubledMeter { return l.troubled.list() }
 
@@ -282,15 +307,16 @@ func (l *Leader) UnreadKept() int { return l.keeper.queue.Unread() }
 // Postponing reports whether some copies wait for a later Tick to be searched.
 func (l *Leader) Postponing() bool { return len(l.searches.postponed) > 0 }
 
+// InLobby counts the copies that wait there. The usual ticks suffice for them.
+func (l *Leader) InLobby() int { return len(l.searches.lobby[0]) + len(l.searches.lobby[1]) }
+
 // Tick does what the passing of time calls for, such as giving up on held copies.
 // It is due every timing.ShardTick, and sooner while Retrying or Postponing.
 func (l *Leader) Tick(now time.Duration) {
 	clock := now + l.skew
-	l.glimpses.run(func(request *control.Candidates, sendersNext uint32) {
-		if l.checks.try(now, request, func(next uint32) bool { return next == sendersNext }) {
-			l.recoveries = append(l.recoveries, Nobody)
-		}
-	})
+	l.glimpses.run(func(request *control.Candidates) { l.tryGlimpse(now, Nobody, request) })
+	l.passOnHearings()
+	l.recent.tick(now)
 	l.keeper.tick(now)
 	l.searches.passOn(clock)
 	l.aftermath.tick(l.term, clock, l.searches.pace())

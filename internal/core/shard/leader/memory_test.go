@@ -18,7 +18,7 @@ func TestRecentNeverReturnsAnOverwrittenFinding(t *testing.T) {
 			frames = append(frames, data)
 			memory.add(frame.NwkAddr(i%50), &record.Finding{FCnt: i, Frame: data}, &sighting{sources: data[:i%2*4]})
 			asked := rapid.Uint32Range(0, i).Draw(t, "asked")
-			f, ok := memory.match(frame.NwkAddr(asked%50), frames[asked])
+			f, ok := memory.match(frame.NwkAddr(asked%50), frames[asked], 0)
 			if ok && f.FCnt != asked || !ok && asked == i {
 				t.Fatalf("asked for %d after %d, got %v, %v", asked, i, f.FCnt, ok)
 			}

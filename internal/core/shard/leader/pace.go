@@ -24,6 +24,8 @@ type Pace struct {
 	Wait time.Duration
 	// Choosy sends all faint copies to the lobby, and Probing all but those at one address in probeEvery.
 	Choosy, Probing bool
+	// Learning asks for the copies that need no search too, or it would see only the worst damage.
+	Learning bool
 }
 
 const probeEvery = 32
@@ -52,12 +54,11 @@ const (
 	// inLobby, from where a better one may still take it along, or else passedAsFaint.
 	inLobby
 	passedAsFaint
+	// awaitingAnswer is for any other copy in the lobby.
+	awaitingAnswer
 )
 
-// ForLobby reports whether the copy is only to be looked up. Like Faint, it is for the leader's goroutine.
-func (r *SearchRequest) ForLobby() bool { return r.passage == inLobby }
-
-// Faint reports whether only the search's Pace has kept it out of the lobby.
+// Faint reports whether only the search's Pace has kept it out of the lobby. It is for the leader's goroutine.
 func (r *SearchRequest) Faint() bool { return r.passage == passedAsFaint }
 
 // want has a copy searched, unless the rest of its entry explains it.
@@ -71,29 +72,43 @@ func (s *searches) want(r *SearchRequest, layout *frame.Layout) {
 // passOn passes on the copies that have waited, each with the others at its address.
 func (s *searches) passOn(clock time.Duration) {
 	pace := s.pace()
+	s.teaching = pace.teaches()
 	for left := mostPassedOn; left > 0 && len(s.postponed) > 0 && s.postponed[0].Since <= clock-pace.Wait; left-- {
 		if left%table.WarmBatch == 0 {
 			s.warmRequests(s.postponed[:min(table.WarmBatch, len(s.postponed))])
 		}
 		switch first := pop(&s.postponed); {
 		case first.waits():
-			s.passOnOne(first, pace)
-		case first.Finding() != nil && (first.passage == postponed || first.passage == postponedAsNoise) && pace.Wait == 0:
-			s.out.Searches = append(s.out.Searches, first) // to learn from, or the search would see only the worst damage
+			s.passOnOne(first, pace, clock)
+		case len(first.Finding()) > 0 && first.isPostponed() && s.teaching:
+			s.out.Searches = append(s.out.Searches, first)
 		}
 	}
+	s.tendLobby(clock)
 }
 
-func (s *searches) passOnOne(first *SearchRequest, pace Pace) {
-	if first.passage == postponedAsNoise && s.isFaint(first, pace) {
+func (p Pace) teaches() bool { return p.Learning && p.Wait == 0 }
+
+func (r *SearchRequest) isPostponed() bool {
+	return r.passage == postponed || r.passage == postponedAsNoise
+}
+
+func (s *searches) passOnOne(first *SearchRequest, pace Pace, clock time.Duration) {
+	switch {
+	case first.passage == postponedAsNoise && s.isFaint(first, pace):
 		if pace.takesFaint(first.addr) {
 			s.search(first, nil)
 			first.passage = passedAsFaint
 		} else {
-			first.passage, s.out.Searches = inLobby, append(s.out.Searches, first)
+			s.lookUp(first, LookHere, clock)
 		}
-		return
+	case first.passage == postponed && s.isStranger(first) && s.lookUp(first, LookEverywhere, clock):
+	default:
+		s.searchWithNeighbours(first)
 	}
+}
+
+func (s *searches) searchWithNeighbours(first *SearchRequest) {
 	s.search(first, nil)
 	for r := *s.requests.chain(first.addr); r != nil; r = r.next {
 		if r.addr == first.addr && r.waits() {
@@ -102,10 +117,19 @@ func (s *searches) passOnOne(first *SearchRequest, pace Pace) {
 	}
 }
 
+// isStranger reports whether no meter at a copy's address seems to have sent it.
+func (s *searches) isStranger(c *SearchRequest) bool {
+	if s.LookUp == nil || !s.layoutOf(c.Report).HasChecks() {
+		return false
+	}
+	best, _ := s.sieve.sift(c.addr, s.scopeOf(c.Report, false), c.Report.Frame())
+	return best == unlike
+}
+
 // isFaint is for a copy that endsLikeNoise. A meter that history cannot predict counts as like it, unless the search is Choosy.
 func (s *searches) isFaint(c *SearchRequest, pace Pace) bool {
 	for r := *s.requests.chain(c.addr); r != nil; r = r.next {
-		if r.addr == c.addr && r.Finding() == nil && (r.passage == notWaiting || r.passage == postponed) {
+		if r.addr == c.addr && r.Finding() == nil && (r.passage == notWaiting || r.passage == postponed || r.passage == awaitingAnswer) {
 			return false
 		}
 	}
@@ -145,7 +169,7 @@ func (r *SearchRequest) waits() bool {
 // unless that has just been done for a neighbour there.
 func (s *searches) search(r, neighbour *SearchRequest) {
 	layout, size := s.layoutOf(r.Report), len(r.Report.Frame())
-	r.passage, r.Spare, r.Solvent = notWaiting, s.Budget.Spare(), s.Budget.Solvent()
+	r.passage, r.Funds = notWaiting, s.funds()
 	s.out.Searches = append(s.out.Searches, r)
 	if r.Reason == api.Reason_REASON_NOISE {
 		r.Foreign = s.shard.Sessions.AnyAtNwkAddr(r.addr) || s.Noise(r.Report, layout) // if registered, it has failed the test already

@@ -57,7 +57,7 @@ func cutMIC(data []byte) (body []byte, mic uint32) {
 // deliveredLately returns a recent frame that has a candidate's body and one of its MICs.
 func (c *checks) deliveredLately(layout *frame.Layout, candidate *control.Candidate) (_ entry.Proof, sent []byte) {
 	body, first := cutMIC(candidate.Frame)
-	f, found := c.recent.find(layout.NwkAddr(candidate.Frame), 0, func(f record.Finding, seen sighting) bool {
+	f, found := c.recent.find(layout.NwkAddr(candidate.Frame), 0, 0, func(f record.Finding, seen sighting) bool {
 		if !seen.profile.IsStandard() || len(f.Frame) != len(candidate.Frame) {
 			return false
 		}
@@ -103,7 +103,7 @@ func (c *checks) misheard(s *shown) (f record.Finding, found bool) {
 		return f, false
 	}
 	data, presumed := s.report.Frame(), false
-	f, found = c.recent.find(s.addr, 0, func(f record.Finding, seen sighting) (is bool) {
+	f, found = c.recent.find(s.addr, 0, 0, func(f record.Finding, seen sighting) (is bool) {
 		if len(f.Frame) == len(data) && bytes.HasPrefix(f.Frame, data[:len(data)-unseenBytes]) {
 			is, presumed = c.isCopy(s.report, s.addr, &f, &seen)
 		}

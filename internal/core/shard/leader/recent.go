@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"time"
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/codec"
@@ -27,6 +28,9 @@ type recent struct {
 	cells []uint64
 	// forgotten has, for each meter that was erased, the position before which its findings are void.
 	forgotten map[uint64]uint64
+	// ends has where it ended at each of the last marks, the oldest first, and markedAt when the last was made.
+	ends     [4]uint64
+	markedAt time.Duration
 }
 
 const (
@@ -39,6 +43,25 @@ const (
 func newRecent(bytes int) recent {
 	bytes = max(bytes, 16*maxRemembered)
 	return recent{ring: hugepage.Make[byte](bytes), cells: make([]uint64, bytes/128*bucketCells), end: 1}
+}
+
+// markEvery keeps a finding fresh for 9 to 12 s, which covers a meter's retransmission and its stations' lag.
+const markEvery = 3 * time.Second
+
+func (r *recent) tick(now time.Duration) {
+	if now-r.markedAt >= markEvery {
+		copy(r.ends[:], r.ends[1:])
+		r.ends[len(r.ends)-1], r.markedAt = r.end, now
+	}
+}
+
+// horizon returns the position before which a walk for some report keeps to the meter that was last heard at its address. Each step is a cache
+// miss, and a crowded address has many. A copy that is missed so is verified or searched like any other.
+func (r *recent) horizon(report record.Report) uint64 {
+	if report.Late() {
+		return 0
+	}
+	return r.ends[0]
 }
 
 func (r *recent) bucket(addr frame.NwkAddr) *[bucketCells]uint64 {
@@ -121,17 +144,17 @@ func (r *recent) forget(euis []uint64) {
 }
 
 // match returns the newest finding at an address that has just some frame. It is valid until the next add.
-func (r *recent) match(addr frame.NwkAddr, data []byte) (record.Finding, bool) {
-	return r.walk(addr, 0, frameBit(data), func(f record.Finding, _ sighting) bool { return bytes.Equal(f.Frame, data) })
+func (r *recent) match(addr frame.NwkAddr, data []byte, horizon uint64) (record.Finding, bool) {
+	return r.walk(addr, 0, horizon, frameBit(data), func(f record.Finding, _ sighting) bool { return bytes.Equal(f.Frame, data) })
 }
 
 // find is match for a frame that passes a test. It leaves out the findings before some position.
-func (r *recent) find(addr frame.NwkAddr, since uint64, test func(record.Finding, sighting) bool) (record.Finding, bool) {
-	return r.walk(addr, since, ^uint64(0), test)
+func (r *recent) find(addr frame.NwkAddr, since, horizon uint64, test func(record.Finding, sighting) bool) (record.Finding, bool) {
+	return r.walk(addr, since, horizon, ^uint64(0), test)
 }
 
 // walk is find for a frame with one of some frameBits.
-func (r *recent) walk(addr frame.NwkAddr, since, frames uint64, test func(record.Finding, sighting) bool) (record.Finding, bool) {
+func (r *recent) walk(addr frame.NwkAddr, since, horizon, frames uint64, test func(record.Finding, sighting) bool) (record.Finding, bool) {
 	const depth = 32 // bounds the cost at a crowded address
 	type reading struct {
 		session uint64
@@ -149,6 +172,9 @@ func (r *recent) walk(addr frame.NwkAddr, since, frames uint64, test func(record
 			break
 		}
 		f := record.NextFinding(&c)
+		if here < horizon && len(newer) > 0 && f.Session != newer[0].session {
+			break
+		}
 		if len(r.forgotten) > 0 && here < r.forgotten[f.EUI] {
 			continue
 		}

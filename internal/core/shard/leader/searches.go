@@ -27,10 +27,31 @@ type SearchRequest struct {
 	addr     frame.NwkAddr
 	// Foreign says that it is too unlike the fleet's frames to be searched alone.
 	Foreign bool
-	// Spare says that the risk budget could afford the least likely candidates when it came,
-	// and Solvent that it was at least not low.
-	Spare, Solvent bool
-	passage        passage
+	// Funds are those of the risk budget when it came.
+	Funds Funds
+	// Lead is what came of looking it up.
+	Lead    Lead
+	passage passage
+}
+
+// Funds say what the risk budget can afford.
+type Funds uint8
+
+// Spare funds can pay for the least likely candidates, and Solvent ones are at least not low.
+const (
+	Low Funds = iota
+	Solvent
+	Spare
+)
+
+func (s *searches) funds() Funds {
+	switch {
+	case s.Budget.Spare():
+		return Spare
+	case s.Budget.Solvent():
+		return Solvent
+	}
+	return Low
 }
 
 // Finding returns the encoded finding once the leader has found the copy's
@@ -47,6 +68,18 @@ func (r *SearchRequest) Explain(f *record.Finding) {
 	r.finding.Store(new(f.Append(make([]byte, 0, 32+len(f.Frame)))))
 }
 
+// unshared stands for the finding of a copy that the search will never see.
+var unshared = []byte{}
+
+// explain is Explain, but encodes the finding only if the search may read it.
+func (s *searches) explain(r *SearchRequest, f *record.Finding) {
+	if r.waits() && (!r.isPostponed() || !s.teaching) {
+		r.finding.Store(&unshared)
+	} else {
+		r.Explain(f)
+	}
+}
+
 // searches sees to it that each held copy gets its verdict in time: that of a sibling, of
 // the search, or at last the one that it was stored with.
 type searches struct {
@@ -56,6 +89,8 @@ type searches struct {
 	givenUp   uint64        // the copies before this number have been
 	requests  requestIndex
 	postponed []*SearchRequest // oldest first
+	lobby     lobby
+	teaching  bool // as of the last Pace
 	passes    passUpkeep
 }
 
@@ -93,12 +128,12 @@ func (s *searches) verified(addr frame.NwkAddr, f record.Finding, seen *sighting
 		if is, presumed := s.isOf(r.Copy, addr, &f, seen); is {
 			own := f
 			own.Presumed = presumed
-			r.Explain(&f)
+			s.explain(r, &f)
 			s.resolve(r.Copy, &own)
 		}
 	}
 	if !delivered && len(seen.sources) == 0 {
-		if _, known := s.recent.match(addr, f.Frame); known {
+		if _, known := s.recent.match(addr, f.Frame, 0); known {
 			return
 		}
 	}
@@ -120,7 +155,7 @@ func (s *searches) found(number uint64, f *record.Finding, vouched []byte) {
 		if r.Finding() != nil {
 			return
 		}
-		r.Explain(f)
+		s.explain(r, f)
 	}
 	own := *f // which may have been presumed of another copy
 	own.Presumed = f.Presumed && bytes.Equal(heard, vouched)
@@ -133,7 +168,7 @@ func (s *searches) addrOf(h *held.Copy) frame.NwkAddr {
 
 func (s *searches) recentOf(h *held.Copy, addr frame.NwkAddr, since uint64) (record.Finding, bool) {
 	if h.Intact() {
-		return s.recent.match(addr, h.Report.Frame())
+		return s.recent.match(addr, h.Report.Frame(), 0)
 	}
 	return s.sibling(addr, h.Report, since)
 }

@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/arrivals"
 	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/held"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shardmap"
@@ -80,7 +81,7 @@ func newNode(ms *meters, pace float64, reports int, o observer) *node {
 		state.SetLearner(n.history)
 		state.SetArrivals(arrivals)
 		leader := shard.NewLeader(state, 0, 0, leader.Settings{
-			Budget: verify.NewBudget(0, pace/shards), MaxHeld: 1 << 16, RecentBytes: min(recentEach*reports, 96<<20) / shards * 2, Noise: noise, Pace: n.pool.Pace, Earshot: n.pool.Earshot(), Models: n.history.models,
+			Budget: verify.NewBudget(0, pace/shards), MaxHeld: 1 << 16, RecentBytes: min(recentEach*reports, 96<<20) / shards * 2, Noise: noise, Pace: n.pool.Pace, LookUp: n.pool.LookUps(number), Earshot: n.pool.Earshot(), Models: n.history.models,
 		})
 		leader.Raise(levels.Newest)
 		n.shards = append(n.shards, &replica{number, state, leader})
@@ -125,6 +126,9 @@ func (n *node) commit(s *replica) []leader.Answer {
 			n.pool.Add(&search.Copy{Shard: s.number, Number: request.Number, Report: request.Report, Origin: self, Request: request})
 			n.idleAt = n.now + timing.Hold
 		}
+	}
+	if s.leader.InLobby() > 0 {
+		n.idleAt = max(n.idleAt, n.now+2*pulse)
 	}
 	return out.Answers
 }
@@ -195,6 +199,11 @@ func (n *node) offer(r *api.Report, station uint64) {
 func (n *node) waitUntil(t time.Duration) {
 	for next := n.now.Truncate(pulse) + pulse; next <= min(t, n.idleAt); next += pulse {
 		n.now = next
+		for _, s := range n.shards {
+			if s.leader.InLobby() > 0 {
+				n.commit(s)
+			}
+		}
 		n.work()
 	}
 	n.now = t
@@ -258,8 +267,8 @@ func (n *node) propose(r *api.Report, station uint64, candidates []repair.Candid
 func (n *node) sendResolution(number int, resolution *control.Resolution) {
 	n.requests = append(n.requests, func() {
 		finding := must(record.ParseFinding(resolution.Finding))
-		for _, held := range resolution.Held {
-			n.shards[number].leader.Resolve(held, &finding, nil)
+		for _, copyNumber := range resolution.Held {
+			n.shards[number].leader.Resolve(copyNumber, &finding, nil)
 		}
 	})
 }
@@ -277,7 +286,13 @@ func (n *node) sendReferral(stray *control.Stray) {
 	addr, c := frame.NwkAddr(stray.Sender), &search.Copy{Shard: int(stray.Shard), Number: stray.Held, Report: stray.Report, Origin: self}
 	n.requests = append(n.requests, func() {
 		n.visit(addr)
-		finding, senders := n.shardAt(addr).leader.Consider(addr, c.Report)
+		s, began := n.shardAt(addr), time.Now()
+		finding, senders := s.leader.Consider(addr, c.Report)
+		mended := len(senders) > 0 && c.Number < held.Again && s.leader.Mend(n.now, leader.Nobody, c.Report, record.Age{}, senders)
+		if n.worked(c.Report.ID(), time.Since(began)); mended {
+			n.commit(s)
+			finding, _ = s.leader.Consider(addr, c.Report)
+		}
 		if finding != nil {
 			n.shards[c.Shard].leader.Resolve(c.Number, finding, c.Report.Frame())
 		} else if len(senders) > 0 {

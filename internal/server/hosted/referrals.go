@@ -1,0 +1,53 @@
+package hosted
+
+import (
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/search"
+	"fernmoor.example/reweave/internal/core/shard/held"
+	"fernmoor.example/reweave/internal/core/shard/record"
+)
+
+// consider serves a referral. The leader knows its frame, or mends it, or leaves it to the search.
+func (t *term) consider(from uint32, body []byte) {
+	var stray control.Stray
+	if stray.UnmarshalVT(body) != nil || !t.env.Router.Map().Has(int(stray.Shard)) {
+		return
+	}
+	for report := range record.Reports(stray.Report) {
+		finding, senders := t.leader.Consider(frame.NwkAddr(stray.Sender), report)
+		if finding != nil {
+			t.vouch(int(stray.Shard), stray.Held, report, finding)
+		} else if len(senders) > 0 {
+			t.mend(search.CopyOf(from, &stray, report, senders))
+		}
+	}
+}
+
+// mend leaves a second pass to the search, which keeps count of those that get nowhere.
+func (t *term) mend(c *search.Copy) {
+	t.lastID++
+	if c.Number < held.Again && len(t.unsent)+t.leader.Full() <= maxUnsent && t.leader.Mend(t.env.Process.Now(), t.lastID, c.Report, c.Age, c.Referred) {
+		t.mending[t.lastID], t.delivering = c, true
+	} else {
+		t.env.Pool.Add(c)
+	}
+}
+
+// mended follows the entry with a copy's frame, which may have delivered nothing.
+func (t *term) mended(c *search.Copy, moved bool) {
+	if !moved && !t.sealed() {
+		if finding, _ := t.leader.Consider(c.Referred[0].Addr.NwkAddr(), c.Report); finding != nil {
+			t.vouch(c.Shard, c.Number, c.Report, finding)
+			return
+		}
+	}
+	t.env.Pool.Add(c)
+}
+
+// vouch tells a shard what one of its copies is of.
+func (t *term) vouch(shard int, number uint64, report record.Report, finding *record.Finding) {
+	t.told.Held, t.told.Finding = append(t.told.Held[:0], number), finding.Append(t.told.Finding[:0])
+	t.told.Vouched = report.Frame()
+	t.env.Router.Resolve(shard, &t.told)
+}
