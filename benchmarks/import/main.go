@@ -84,7 +84,7 @@ func (c *cli) run(ctx context.Context) (err error) {
 	}
 
 	before, began := usageOf(cluster), time.Now()
-	fmt.Fprintln(os.Stderr, "Importing into the processes", cluster.Node(1).PID(), cluster.Node(2).PID(), cluster.Node(3).PID())
+	fmt.Fprintln(os.Stderr, "Started 3 nodes, as the processes", cluster.Node(1).PID(), cluster.Node(2).PID(), cluster.Node(3).PID())
 	done, err := admin.LoadMeters(ctx, c.meters, func(stored int) {
 		if c.Kill && stored > int(c.Meters/2) {
 			cluster.Node(1).Kill()
@@ -94,6 +94,7 @@ func (c *cli) run(ctx context.Context) (err error) {
 		return err
 	}
 	took, after := time.Since(began), usageOf(cluster)
+	fmt.Fprintf(os.Stderr, "Registered %d meters in %v\n", c.Meters, took.Round(time.Millisecond)) // experiments/timetable reads both lines
 	time.Sleep(c.Settle)
 	settled := usageOf(cluster)
 	if err := c.audit(ctx, admin, done); err != nil {
