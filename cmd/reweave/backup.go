@@ -21,6 +21,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/forward/postgres"
 	"fernmoor.example/reweave/internal/ops/backup"
@@ -157,7 +158,13 @@ func (c *backupCmd) take(ctx context.Context, top *api.Topology, key age.Recipie
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := backup.Take(ctx, file, key, authority, top, func(number uint32) { holed = append(holed, number) }); err != nil {
+	bar := progressBar("backing up", int64(len(shardmap.Of(top).All())))
+	defer bar.Close()
+	if err := backup.Take(ctx, file, key, authority, top, func(number uint32, hasHoles bool) {
+		if _ = bar.Add(1); hasHoles {
+			holed = append(holed, number)
+		}
+	}); err != nil {
 		return nil, nil, errors.Join(err, file.Cleanup())
 	}
 	return file, holed, nil
@@ -328,8 +335,10 @@ func (c *restoreCmd) restore(ctx context.Context, from *backup.Backup) error {
 	} else if c.Rehearsal {
 		from.Purpose = backup.Rehearsal
 	}
+	bar := progressBar("restoring", int64(len(shardmap.Of(from.Topology).All())))
+	from.OnShard = func() { _ = bar.Add(1) }
 	made, err := from.Restore(ctx, provision.Dir(c.Dir), provision.ParseNodes(c.Nodes), backup.Witnesses{All: witnesses, AcceptRepeats: c.AcceptRepeats})
-	if err != nil {
+	if _ = bar.Close(); err != nil {
 		return err
 	}
 	fmt.Printf("The backup is of %s, and has %s.\n", from.Taken.UTC().Format(time.RFC3339), english.Plural(int(made.Sessions), "session", ""))

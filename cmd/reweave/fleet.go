@@ -1,13 +1,18 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"time"
 
+	"github.com/schollz/progressbar/v3"
+	"golang.org/x/term"
+
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/ops/health"
 	"fernmoor.example/reweave/internal/ops/lookup"
 	"fernmoor.example/reweave/internal/ops/report"
@@ -49,12 +54,38 @@ func (c *metersExportCmd) Run(ctx context.Context) error {
 		request = report.Silent(time.Now())
 	}
 	return c.with(func(admin *client.Client) error {
-		sessions, err := report.Export(ctx, admin, request, c.rows(report.Exported...))
+		var from report.Registry = admin
+		if !term.IsTerminal(int(os.Stdout.Fd())) { // where the rows show the progress
+			top, err := admin.Topology(ctx)
+			if err != nil {
+				return err
+			}
+			bar := progressBar("exporting", int64(len(topology.LiveShards(top)))*hashesInShard)
+			defer bar.Close()
+			from = listingWithProgress{admin, bar}
+		}
+		sessions, err := report.Export(ctx, from, request, c.rows(report.Exported...))
 		if err != nil {
 			return fmt.Errorf("the list is cut short, after %d sessions: %w", sessions, err)
 		}
 		return nil
 	})
+}
+
+const hashesInShard = 1 << 32
+
+// listingWithProgress counts the hashes that each page has covered.
+type listingWithProgress struct {
+	*client.Client
+	bar *progressbar.ProgressBar
+}
+
+func (l listingWithProgress) ListMeters(ctx context.Context, r *api.ListMetersRequest) (*api.MeterPage, error) {
+	page, err := l.Client.ListMeters(ctx, r)
+	if err == nil {
+		_ = l.bar.Add64(cmp.Or(int64(page.Next), hashesInShard) - int64(r.From)) // a split takes it past its end
+	}
+	return page, err
 }
 
 type metersWorstCmd struct {

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica/consensus"
@@ -139,6 +140,7 @@ func (g *Group) sendSnapshot(ctx context.Context, to NodeID, offer consensus.Mes
 		image.Release(false)
 		return errRefused
 	}
+	w.w = g.host.cfg.Spare.Writer(ctx, admit.Rebuild, stream, func() bool { return !g.servesWithout(to) })
 	err = w.state(p, func(w io.Writer) error { return image.Send(sparingWriter{w, g, p}, have) })
 	image.Release(false)
 	if err != nil {
@@ -146,6 +148,17 @@ func (g *Group) sendSnapshot(ctx context.Context, to NodeID, offer consensus.Mes
 	}
 	_, err = r.frame()
 	return err
+}
+
+// servesWithout reports whether a majority of the voters is in touch, not counting one member. If not, live reports wait for its snapshot.
+func (g *Group) servesWithout(member NodeID) bool {
+	voters, others := g.Status().Voters, 0
+	for _, id := range voters {
+		if id != member && !(world{g}).Lost(id) {
+			others++
+		}
+	}
+	return 2*others > len(voters)
 }
 
 // sparingWriter fails once a slow receiver has made the log take half of the disk's room, since the group makes no checkpoint while it sends.

@@ -1,5 +1,5 @@
 // Package backup copies a running cluster to one encrypted file, by hand or on a schedule, and makes
-// a new cluster's directories from that file. A restore holds one shard at a time in memory.
+// a new cluster's directories from that file. A restore holds three shards at a time in memory.
 //
 // The file is in the age format (age-encryption.org/v1). Inside it is
 //
@@ -20,6 +20,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"runtime"
 
 	"filippo.io/age"
 	"github.com/klauspost/compress/zstd"
@@ -61,7 +62,10 @@ func newWriter(file io.Writer, key age.Recipient, v version) (*writer, error) {
 	if _, err := encrypted.Write(append([]byte(magic), byte(v))); err != nil {
 		return nil, err
 	}
-	packed, err := zstd.NewWriter(encrypted, zstd.WithEncoderLevel(zstd.SpeedFastest))
+	// A scheduled backup's shards are compressed already, and more cores would only cost it memory.
+	const mostCores = 4
+	packed, err := zstd.NewWriter(encrypted, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithConcurrentBlocks(v == manual),
+		zstd.WithWindowSize(1<<20), zstd.WithEncoderConcurrency(min(runtime.GOMAXPROCS(0), mostCores)))
 	return &writer{encrypted, packed}, err
 }
 

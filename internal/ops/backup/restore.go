@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"filippo.io/age"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
@@ -36,7 +37,8 @@ type Backup struct {
 	Taken     time.Time
 	Authority *pki.Authority
 	Topology  *api.Topology
-	// These two are for the caller to set. Notes may be nil.
+	// These three are for the caller to set. Notes may be nil, and so may OnShard, which is called as each has been read.
+	OnShard func()
 	Notes   Notes
 	Purpose Purpose
 	rest    *reader
@@ -223,11 +225,8 @@ func (r *restorer) fill(ctx context.Context, dir provision.Dir, from *Backup) er
 	if err := r.findStrays(ctx); err != nil {
 		return err
 	}
-	for _, number := range r.shards.All() {
-		if err := r.restoreShard(ctx, number, from); err != nil {
-			return fmt.Errorf("shard %d: %w", number, err)
-		}
-		runtime.GC() // or the next would be read in beside it
+	if err := r.restoreShards(ctx, from); err != nil {
+		return err
 	}
 	if err := r.checkNameless(); err != nil {
 		return err
@@ -275,29 +274,62 @@ func (r *restorer) close() (err error) {
 	return err
 }
 
-// restoreShard brings the first replica up to date, and copies the others from it.
-func (r *restorer) restoreShard(ctx context.Context, number int, from *Backup) error {
+// restoreShards reads them in order, and meanwhile saves the ones before, which takes twice as long.
+func (r *restorer) restoreShards(ctx context.Context, from *Backup) error {
+	const mostSaving = 2
+	saves, saving := errgroup.WithContext(ctx)
+	saves.SetLimit(mostSaving)
+	var failure error
+	for _, number := range r.shards.All() {
+		first, era, err := r.readShard(saving, number, from)
+		if failure = ofShard(number, err); failure != nil {
+			break
+		}
+		members := r.Topology.Shards[number].Nodes
+		saves.Go(func() error {
+			defer first.Close()
+			return ofShard(number, r.saveShard(saving, first, members[1:], era))
+		})
+		if from.OnShard != nil {
+			from.OnShard()
+		}
+		runtime.GC() // or the next would be read in beside one that is done
+	}
+	return cmp.Or(saves.Wait(), failure)
+}
+
+func ofShard(number int, err error) error {
+	if err != nil {
+		return fmt.Errorf("shard %d: %w", number, err)
+	}
+	return nil
+}
+
+// readShard brings the first replica up to date. The caller closes that, unless there is an error.
+func (r *restorer) readShard(ctx context.Context, number int, from *Backup) (first hosted.RestoredShard, era uint64, _ error) {
 	content, erasures, err := from.nextShard(ctx)
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return first, 0, err
+	}
+	if first, err = r.receive(r.Topology.Shards[number].Nodes[0], number, content); err != nil {
+		return first, 0, err
+	}
+	if era, err = r.catchUp(ctx, first, uint32(number)); err == nil {
+		// This comes second, to cover the rows that the witnesses' readings have added.
+		err = r.repeatErasures(first, number, erasures)
+	}
 	if err != nil {
-		return err
+		first.Close()
+		return first, 0, err
 	}
-	members := r.Topology.Shards[number].Nodes
-	first, err := r.receive(members[0], number, content)
-	if err != nil {
-		return err
-	}
-	defer first.Close()
-	era, err := r.catchUp(ctx, first, uint32(number))
-	if err != nil {
-		return err
-	}
-	r.newestEra = max(r.newestEra, era)
-	// This comes second, to cover the rows that the witnesses' readings have added.
-	if err := r.repeatErasures(first, number, erasures); err != nil {
-		return err
-	}
+	r.newestEra, r.Sessions = max(r.newestEra, era), r.Sessions+first.State().Totals().Sessions
+	return first, era, nil
+}
+
+// saveShard copies the first replica to the others' nodes. Of the restorer it only reads the nodes, so it may run beside readShard.
+func (r *restorer) saveShard(ctx context.Context, first hosted.RestoredShard, others []uint32, era uint64) error {
 	salt := rand.Uint64()
-	for _, id := range members[1:] {
+	for _, id := range others {
 		in, out := io.Pipe()
 		var sending sync.WaitGroup
 		sending.Go(func() { out.CloseWithError(first.SendFiles(out)) })
@@ -312,7 +344,6 @@ func (r *restorer) restoreShard(ctx context.Context, number int, from *Backup) e
 			return err
 		}
 	}
-	r.Sessions += first.State().Totals().Sessions
 	return first.Save(ctx, era, salt)
 }
 

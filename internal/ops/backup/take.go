@@ -53,14 +53,14 @@ type node interface {
 }
 
 // Take writes a backup of a running cluster. Each shard is copied from its leader, at a moment of its own.
-// It tells holed of each shard that lacks some records, because they are damaged on every replica.
-func Take(ctx context.Context, file io.Writer, key age.Recipient, authority *pki.Authority, top *api.Topology, holed func(shard uint32)) error {
+// It tells copied, which may be nil, of each shard, and whether that lacks some records because they are damaged on every replica.
+func Take(ctx context.Context, file io.Writer, key age.Recipient, authority *pki.Authority, top *api.Topology, copied func(shard uint32, holed bool)) error {
 	conns, err := connectAsNode(authority, top)
 	defer conns.close()
 	if err != nil {
 		return err
 	}
-	c := copier{nodes: map[uint32]node{}, holed: holed}
+	c := copier{nodes: map[uint32]node{}, copied: copied}
 	for id, conn := range conns {
 		c.nodes[id] = struct {
 			control.BackupClient
@@ -80,7 +80,11 @@ func Take(ctx context.Context, file io.Writer, key age.Recipient, authority *pki
 // takeScheduled is Take for the holder of a backup credential. It copies by the newest topology of the nodes that
 // are known, since one that is cut off would give one that lacks revocations. That may list other nodes.
 func takeScheduled(ctx context.Context, file io.Writer, credential *pki.Credential, known connections, top *api.Topology, erasures *recorded, holed func(shard uint32)) error {
-	c := copier{holed: holed, recipient: top.Backups.Recipient, erasures: erasures}
+	c := copier{recipient: top.Backups.Recipient, erasures: erasures, copied: func(shard uint32, hasHoles bool) {
+		if hasHoles {
+			holed(shard)
+		}
+	}}
 	for _, theirs := range topologies(ctx, known.asScheduler()) {
 		if topology.Compare(theirs, top) > 0 && theirs.Backups.GetRecipient() == c.recipient {
 			top = theirs
@@ -104,9 +108,9 @@ func takeScheduled(ctx context.Context, file io.Writer, credential *pki.Credenti
 
 // copier writes one backup.
 type copier struct {
-	nodes map[uint32]node
-	out   *writer
-	holed func(shard uint32)
+	nodes  map[uint32]node
+	out    *writer
+	copied func(shard uint32, holed bool)
 	// These two are only for a scheduled one.
 	recipient string
 	erasures  *recorded
@@ -275,8 +279,8 @@ func (c copier) export(ctx context.Context, from node, request *control.ExportRe
 	for ; ; began = true {
 		chunk, err := stream.Recv()
 		if captured(); errors.Is(err, io.EOF) {
-			if stream.Trailer().Get(control.ExportHasHoles) != nil {
-				c.holed(request.Shard)
+			if c.copied != nil {
+				c.copied(request.Shard, stream.Trailer().Get(control.ExportHasHoles) != nil)
 			}
 			return true, c.out.write(&control.Chunk{})
 		} else if err != nil {

@@ -52,7 +52,7 @@ func (n *Node) export(r *control.ExportRequest, stream control.Backup_ExportServ
 	var failed error
 	n.Process.Go(func() {
 		defer close(done)
-		failed = wrap(out, func(w io.Writer) (err error) {
+		failed = wrap(s.InSpareTime(stream.Context(), out), func(w io.Writer) (err error) {
 			whole, err = s.Export(stream.Context(), bufio.NewWriterSize(w, chunkBytes), func() { out.steps.Add(1) })
 			return err
 		})

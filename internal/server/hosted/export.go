@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/server/peers"
@@ -21,6 +22,11 @@ import (
 // Exportable reports whether this replica is sure to have all that was acknowledged.
 func (s *Shard) Exportable() bool {
 	return s.Replica.Status().Leading && !s.mender.readings.awaited() && !s.mender.kept.awaited()
+}
+
+// InSpareTime returns the writer for a backup's stream, which so yields to live reports.
+func (s *Shard) InSpareTime(ctx context.Context, w io.Writer) io.Writer {
+	return s.env.Spare.Writer(ctx, admit.Backup, w, nil)
 }
 
 // Export writes a snapshot for a backup. It has no verdict, and of the other feeds only what is still needed.
