@@ -16,7 +16,8 @@ const (
 	MeterTags Rule = Seventh
 	// MarkedLateCopies marks the verdict of a clean copy that takes a rescue back.
 	MarkedLateCopies Rule = Seventh
-	// ShortImports packs the lists in an import's commands, lets it pass over the meters that have only one session, and compresses new rows.
+	// ShortImports packs the lists in an import's commands, lets it pass over the meters that have only one session,
+	// compresses new rows, and spares a put the cold archive while that has nothing but labels.
 	ShortImports Rule = Seventh
 	// EarlyFrames reads version 3 of the frame, and lets a meter be registered with it.
 	EarlyFrames Rule = Seventh

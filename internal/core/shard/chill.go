@@ -43,7 +43,7 @@ func ChillInto(s *State, a cold.Archive) { s.cold.ArchiveInto(a) }
 
 // execute returns nil for a command that is not about cold sessions.
 func (c chill) execute(command *control.Command) *control.Result {
-	if command.AsksAboutCold() && command.Exhumed.GetColdBatches() != c.cold.Batches() {
+	if c.cold.Concerns(command, c.level) && command.Exhumed.GetColdBatches() != c.cold.Batches() {
 		for _, ref := range command.GetThaw().GetRefs() { // nobody awaits its result
 			c.kept.TryAgain(kept.Due(ref.DevAddr))
 		}

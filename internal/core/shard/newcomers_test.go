@@ -101,3 +101,21 @@ func TestAFirstImportTakesTheShortWay(t *testing.T) {
 		}
 	}
 }
+
+func TestASpillMakesAPutStaleOnlyIfTheArchiveMayHaveMoreThanLabels(t *testing.T) {
+	label := &control.Command{Op: &control.Command_WriteIds{WriteIds: &control.WriteIDs{Ids: []*control.ExternalID{{DevEui: 9, Id: "serial"}}}}}
+	erase := &control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: []uint64{1}}}, UnixMs: newYear.UnixMilli()}
+	for _, between := range []*control.Command{label, erase} {
+		r, spill := newRig(t), &control.Command{Op: &control.Command_Bury{Bury: &control.Rows{SpillCold: true}}}
+		r.execute(label)
+		r.execute(spill)
+		put := r.prepare(&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{newMeter(1, frame.Lean, 0).Meter}}}})
+		r.execute(between)
+		r.execute(spill)
+		r.leader.Execute(2, put)
+		r.commit()
+		if stale := r.answers[len(r.answers)-1].Result == sessions.Stale; stale != (between == erase) {
+			t.Errorf("after %v, the put is stale: %t", between, stale)
+		}
+	}
+}

@@ -54,8 +54,13 @@ type Name [NameBytes]byte
 
 // Named returns a Map's record.
 func Named(name Name, batch uint64, value []byte) Record {
-	r := binary.BigEndian.AppendUint32(append(make([]byte, 0, valueAt+len(value)), name[:]...), ^uint32(batch))
-	return append(le.AppendUint16(r, uint16(len(value))), value...)
+	return AppendNamed(make([]byte, 0, valueAt+len(value)), name, batch, value)
+}
+
+// AppendNamed appends one.
+func AppendNamed(data []byte, name Name, batch uint64, value []byte) []byte {
+	data = binary.BigEndian.AppendUint32(append(data, name[:]...), ^uint32(batch))
+	return append(le.AppendUint16(data, uint16(len(value))), value...)
 }
 
 // Name is for a Map's record.

@@ -7,9 +7,17 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/levels"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/store/archive"
 )
+
+// Concerns reports whether what a command does may depend on the archive. A put reads no label, and an import
+// with labels spills every second, which would make all its puts in flight stale.
+func (v *View) Concerns(command *control.Command, level levels.Level) bool {
+	onlyLabels := v.prefixes == [len(v.prefixes)]uint64{} && !v.anyErasure
+	return command.AsksAboutCold() && (command.GetPut() == nil || !onlyLabels || !level.Has(levels.ShortImports))
+}
 
 // Sought is what a Search looks for.
 type Sought struct {

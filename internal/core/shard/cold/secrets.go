@@ -49,9 +49,17 @@ func (ss secrets) with(batch []archive.Record) secrets {
 
 func hasKeys(r archive.Record) bool { return name(r.Name()).kind() == keysKind && len(r.Value()) > 0 }
 
-// encrypt returns a record of the last batch as it is archived.
-func (ss secrets) encrypt(r archive.Record) archive.Record {
-	return ss.last().crypt(archive.Named(r.Name(), ss.Batches()-1, r.Value()))
+// encrypt replaces the records of the last batch by those that are archived, which lie end to end.
+func (ss secrets) encrypt(batch []archive.Record) {
+	var size int
+	for _, r := range batch {
+		size += len(r)
+	}
+	last, room := ss.last(), make([]byte, 0, size)
+	for i, r := range batch {
+		room = archive.AppendNamed(room, r.Name(), last.end-1, r.Value())
+		batch[i] = last.crypt(room[len(room)-len(r) : len(room) : len(room)])
+	}
 }
 
 // decrypt returns a record of one of the batches as it is recalled.

@@ -13,7 +13,6 @@ package cold
 
 import (
 	"encoding/binary"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -164,9 +163,7 @@ func (s *Store) Spill() {
 	s.noteSpill(batch)
 	if len(batch) > 0 || s.purging {
 		s.secrets = s.with(batch)
-		for i, r := range batch {
-			batch[i] = s.encrypt(r)
-		}
+		s.encrypt(batch)
 		s.archive.Add(batch)
 	}
 	if s.purging {
@@ -238,32 +235,3 @@ func (s *Store) ReadHead(c *codec.Cursor) {
 	}
 }
 
-// records has some, unencrypted, by their keys. A record is never changed in place.
-type records map[uint32][]archive.Record
-
-func (rs records) find(n name) (value []byte, has bool) {
-	for _, r := range rs[n.key()] {
-		if name(r.Name()) == n {
-			return r.Value(), true
-		}
-	}
-	return nil, false
-}
-
-func (rs records) put(r archive.Record) (added bool) {
-	all := rs[r.Key()]
-	if at := slices.IndexFunc(all, func(other archive.Record) bool { return other.Name() == r.Name() }); at >= 0 {
-		all[at] = r
-		return false
-	}
-	at, _ := slices.BinarySearchFunc(all, r, archive.Record.Compare)
-	rs[r.Key()] = slices.Insert(all, at, r)
-	return true
-}
-
-func (rs records) inOrder() (all []archive.Record) {
-	for _, key := range slices.Sorted(maps.Keys(rs)) {
-		all = append(all, rs[key]...)
-	}
-	return all
-}

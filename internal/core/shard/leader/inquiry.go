@@ -25,7 +25,7 @@ func (l *Leader) Inquire(encoded []byte) *Inquiry {
 	if spills+coldBatches == 0 || command.Borrow(encoded) != nil || command.Exhumed != nil {
 		return nil
 	}
-	if (spills == 0 || !sessions.AsksAboutTombstones(&command)) && (coldBatches == 0 || !command.AsksAboutCold()) {
+	if (spills == 0 || !sessions.AsksAboutTombstones(&command)) && (coldBatches == 0 || !l.shard.Cold.Concerns(&command, l.shard.Level())) {
 		return nil
 	}
 	q := &Inquiry{command: encoded, tombstones: l.shard.Sessions.Inquire(&command, spills)}
