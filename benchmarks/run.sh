@@ -83,6 +83,13 @@ bench_explosion() {
 	play explosion-noise '' candidate-explosion 30s --noise 0.25
 }
 
+# bench_import counts the bytes of the whole disk, so nothing else may write to it.
+bench_import() {
+	go build -o bin/import ./benchmarks/import
+	# shellcheck disable=SC2086 # it is a list of flags
+	bin/import "${PROGRAM:-bin/reweave}" --seed "$SEED" --meters "$METERS" --cores-per-node "$CORES" ${IMPORT_FLAGS:-}
+}
+
 bench_lateimport() {
 	go build -o bin/lateimport ./benchmarks/lateimport
 	local counters
