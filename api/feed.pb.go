@@ -30,6 +30,8 @@ const (
 	Profile_PROFILE_STRONG      Profile = 3
 	Profile_PROFILE_SPREAD      Profile = 4
 	Profile_PROFILE_FULL        Profile = 5
+	// Standard LoRaWAN, with a tag of 8 bytes before the reading. A reading's payload leaves the tag out, and its phy_payload has it.
+	Profile_PROFILE_CONFORMANT Profile = 6
 )
 
 // Enum value maps for Profile.
@@ -41,6 +43,7 @@ var (
 		3: "PROFILE_STRONG",
 		4: "PROFILE_SPREAD",
 		5: "PROFILE_FULL",
+		6: "PROFILE_CONFORMANT",
 	}
 	Profile_value = map[string]int32{
 		"PROFILE_UNSPECIFIED": 0,
@@ -49,6 +52,7 @@ var (
 		"PROFILE_STRONG":      3,
 		"PROFILE_SPREAD":      4,
 		"PROFILE_FULL":        5,
+		"PROFILE_CONFORMANT":  6,
 	}
 )
 
@@ -3191,14 +3195,15 @@ const file_feed_proto_rawDesc = "" +
 	"forwarding\";\n" +
 	"\n" +
 	"Forwarders\x12-\n" +
-	"\x06others\x18\x01 \x03(\v2\x15.reweave.v1.ForwarderR\x06others*\x81\x01\n" +
+	"\x06others\x18\x01 \x03(\v2\x15.reweave.v1.ForwarderR\x06others*\x99\x01\n" +
 	"\aProfile\x12\x17\n" +
 	"\x13PROFILE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPROFILE_PLAIN\x10\x01\x12\x10\n" +
 	"\fPROFILE_LEAN\x10\x02\x12\x12\n" +
 	"\x0ePROFILE_STRONG\x10\x03\x12\x12\n" +
 	"\x0ePROFILE_SPREAD\x10\x04\x12\x10\n" +
-	"\fPROFILE_FULL\x10\x05*g\n" +
+	"\fPROFILE_FULL\x10\x05\x12\x16\n" +
+	"\x12PROFILE_CONFORMANT\x10\x06*g\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOUTCOME_CLEAN\x10\x01\x12\x15\n" +

@@ -25,7 +25,7 @@ func (l *Layout) Marks(frame []byte) (m Marks) {
 // it reports whether frame is a well-formed data uplink; whether the radio CRC
 // passed is for the caller to know.
 func (l *Layout) Intact(frame []byte) bool {
-	if l.profile == Plain {
+	if l.IsStandard() {
 		return isDataUplink(frame)
 	}
 	return len(frame) == l.size && l.lo.sum(frame)&l.checks.Lo == 0 && (l.checks.Hi == 0 || l.hi.sum(frame)&l.checks.Hi == 0)
@@ -33,7 +33,7 @@ func (l *Layout) Intact(frame []byte) bool {
 
 // fits reports whether frame is long enough to read its fields.
 func (l *Layout) fits(frame []byte) bool {
-	return len(frame) == l.size || l.profile == Plain && len(frame) >= minPlainSize
+	return len(frame) == l.size || l.IsStandard() && len(frame) >= minPlainSize
 }
 
 // NwkAddr returns the low bits of the address. They are right in a damaged
@@ -42,7 +42,7 @@ func (l *Layout) NwkAddr(frame []byte) NwkAddr {
 	if !l.fits(frame) {
 		return 0
 	}
-	if l.profile == Plain {
+	if l.IsStandard() {
 		return DevAddr(binary.LittleEndian.Uint32(frame[addrAt:])).NwkAddr()
 	}
 	return NwkAddr(l.addr[0].get(frame))
@@ -67,7 +67,7 @@ func (l *Layout) AddrAndCounter(frame []byte) (DevAddr, uint32) {
 	if !l.fits(frame) {
 		return 0, 0
 	}
-	if l.profile == Plain {
+	if l.IsStandard() {
 		return DevAddr(binary.LittleEndian.Uint32(frame[addrAt:])), uint32(binary.LittleEndian.Uint16(frame[fcntAt:]))
 	}
 	s := Syndrome{Hi: l.hi.sum(frame)}
@@ -99,7 +99,7 @@ const (
 
 // Match is Verify, and tells two kinds of failure apart.
 func (l *Layout) Match(frame []byte, s *Session, fcnt uint32) TagMatch {
-	if l.profile == Plain {
+	if l.IsStandard() {
 		if l.verifyPlain(frame, s, fcnt) {
 			return WholeTag
 		}
@@ -161,12 +161,13 @@ func (l *Layout) SentBy(s *Session) *Layout {
 // only; a plain frame's FOpts point into it.
 func (l *Layout) Decrypt(dst, frame []byte, s *Session, fcnt uint32) Uplink {
 	u, start := Uplink{FCnt: fcnt, Header: s.Usual}, len(dst)
-	if !l.fits(frame) || l.profile == Plain && !isDataUplink(frame) {
+	if !l.fits(frame) || l.IsStandard() && !isDataUplink(frame) {
 		return u
 	}
 	switch l = l.SentBy(s); l.profile {
-	case Plain:
+	case Plain, Conformant:
 		u = parseMessage(frame[:len(frame)-micLen], fcnt)
+		u.Payload = u.Payload[min(l.profile.PayloadTagLen(), len(u.Payload)):]
 	case Full:
 		msg, _, ok := l.appendMessage(nil, frame, s, fcnt) // on the heap, since the FOpts point into it
 		if !ok {
@@ -178,14 +179,14 @@ func (l *Layout) Decrypt(dst, frame []byte, s *Session, fcnt uint32) Uplink {
 	}
 	dst = append(dst, u.Payload...)
 	u.Payload = dst[start:]
-	s.KeyStream(u.Header.Port).XOR(u.Payload, fcnt)
+	s.KeyStream(u.Header.Port).ForReadings(l.profile).XOR(u.Payload, fcnt)
 	return u
 }
 
 // AppendPHYPayload appends to dst the standard LoRaWAN frame that a verified
 // frame stands for, byte for byte what an unmodified meter would have sent.
 func (l *Layout) AppendPHYPayload(dst, frame []byte, s *Session, fcnt uint32) []byte {
-	if l.profile == Plain || !l.fits(frame) {
+	if l.IsStandard() || !l.fits(frame) {
 		return append(dst, frame...)
 	}
 	l = l.SentBy(s)

@@ -14,7 +14,7 @@ type Description struct {
 	Chunks         int     `json:"chunks"`
 	ChunkBytes     []int   `json:"chunk_bytes"`
 	// Fields has a letter for each bit on air: A for the NwkAddr, a dot for the
-	// reading, T for the tag and P for parity. It is empty for Plain.
+	// reading, T for the tag and P for parity. It is empty for a standard frame.
 	Fields  string        `json:"fields,omitempty"`
 	Airtime []AirtimeAtSF `json:"airtime"`
 }
@@ -38,7 +38,7 @@ func (f *Format) Describe(p Profile) Description {
 		Profile: p, Version: Version, ReadingBytes: f.readingLen, FrameBytes: l.OnAirSize(), RadioCRC: p.HasRadioCRC(),
 		CounterBits: l.CounterBits(), TagBits: l.TagBits(), Chunks: l.Chunks(), ChunkBytes: []int{},
 	}
-	if p != Plain {
+	if !p.IsStandard() {
 		d.ChecksumBits, d.ChunkCheckBits = l.spec.ChecksumBits(), l.spec.ChunkCheckBits
 	}
 	if p == Full {

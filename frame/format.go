@@ -72,7 +72,7 @@ func (u *Uplink) maxOnAir() int { return cmp.Or(u.MaxOnAir, MaxSize) }
 // Format is the profiles at one reading length.
 type Format struct {
 	readingLen int
-	layouts    [Full]*Layout
+	layouts    [Conformant + 1]*Layout // but for Full
 	full       fullLayouts
 }
 
@@ -100,6 +100,7 @@ func NewCustomFormat(readingLen int, lean, strong Spec) (*Format, error) {
 	f := &Format{readingLen: readingLen}
 	f.layouts[Plain] = &Layout{profile: Plain, spec: Spec{TagBits: 8 * micLen}, size: readingLen + plainOverhead, readingLen: readingLen}
 	f.layouts[Plain].code = f.layouts[Plain]
+	f.layouts[Conformant] = &Layout{profile: Conformant, spec: f.layouts[Plain].spec, size: f.layouts[Plain].size + PayloadTagLen, readingLen: readingLen, code: f.layouts[Plain]}
 	var err error
 	for p, spec := range map[Profile]Spec{Lean: lean, Strong: strong} {
 		f.layouts[p], err = newLayout(p, spec, readingLen)
@@ -109,7 +110,9 @@ func NewCustomFormat(readingLen int, lean, strong Spec) (*Format, error) {
 	}
 	f.layouts[Spread] = f.layouts[Lean]
 	for _, l := range f.layouts {
-		l.format = f
+		if l != nil {
+			l.format = f
+		}
 	}
 	return f, nil
 }
@@ -151,7 +154,7 @@ func (f *Format) Sized(p Profile, size int) *Layout {
 		return FullLayout(size, f.readingLen, int(form))
 	case p == Full && Carries(size, f.readingLen):
 		return FullLayout(size, f.readingLen, 0)
-	case p == Full || p == Plain || f.layouts[p].size != size:
+	case p == Full || p.IsStandard() || f.layouts[p].size != size:
 		return nil
 	}
 	return f.layouts[p]
@@ -174,7 +177,8 @@ func (f *Format) Classify(length int, radioCRC bool) (Profile, bool) {
 
 // Encode appends to dst the frame that the meter sends for u, and returns its
 // profile: the session's own, or Plain if that cannot express u or would pass
-// u.MaxOnAir. Only Plain is sent with the radio CRC on.
+// u.MaxOnAir. Only Plain is sent with the radio CRC on. A Conformant session's stack
+// sends Plain: its application adds the tag, with TagKey.AppendPayload.
 func (f *Format) Encode(dst []byte, s *Session, u Uplink) ([]byte, Profile, error) {
 	if !s.Profile.Valid() {
 		return dst, Plain, fmt.Errorf("unknown %s", s.Profile)
@@ -203,7 +207,7 @@ func (f *Format) OnAir(s *Session, u Uplink) (_ Profile, size int) {
 		if size, ok := u.fullSize(usual); ok {
 			return Full, size
 		}
-	case s.Profile != Plain && usual && f.layouts[s.Profile].size <= u.maxOnAir():
+	case !s.Profile.IsStandard() && usual && f.layouts[s.Profile].size <= u.maxOnAir():
 		return s.Profile, f.layouts[s.Profile].size
 	}
 	return Plain, minPlainSize + len(u.FOpts) + int(flag(!u.NoPort, 1)) + len(u.Payload) + radioCRCLen

@@ -119,7 +119,7 @@ func (l *Layout) ReadingLen() int { return l.readingLen }
 func (l *Layout) Format() *Format { return l.format }
 
 // Code returns the layout that l's frames are taken for by anyone who does not
-// know their session: Lean's of the same size for Spread and Full, and otherwise l.
+// know their session: Lean's of the same size for Spread and Full, Plain's for Conformant, and otherwise l.
 // The two agree on sizes, chunks, marks, addresses and counters. They agree on
 // syndromes too, but for the check bytes of Full.
 func (l *Layout) Code() *Layout { return l.code }
@@ -144,7 +144,7 @@ func (l *Layout) TagBits() int { return l.spec.TagBits }
 
 // CounterBits returns how many of the frame counter's low bits are sent.
 func (l *Layout) CounterBits() int {
-	if l.profile == Plain {
+	if l.IsStandard() {
 		return 16
 	}
 	return counterBits

@@ -149,6 +149,7 @@ func uplinkHalves(kind byte, addr DevAddr, fcnt uint32, last byte) (lo, hi uint6
 type KeyStream struct {
 	cipher aes128.Cipher
 	addr   DevAddr
+	skip   uint8 // of its first bytes; see ForReadings
 }
 
 // RelayPort is where a LoRaWAN relay (TS011) sends the frames that it forwards.
@@ -176,10 +177,10 @@ func (k *KeyStream) setKey(s *Session, port uint8) {
 // XOR encrypts or decrypts, in place, the payload of the uplink with counter fcnt.
 func (k *KeyStream) XOR(payload []byte, fcnt uint32) {
 	var stream aes128.Stream
-	for done := 0; len(payload) > 0; done += len(stream) / len(block{}) {
+	for done, skip := 0, int(k.skip); len(payload) > 0; done, skip = done+len(stream)/len(block{}), 0 {
 		lo, hi := uplinkHalves(0x01, k.addr, fcnt, byte(done+1))
-		k.cipher.Count(&stream, len(payload), lo, hi)
-		payload = xorStart(payload, stream[:])
+		k.cipher.Count(&stream, skip+len(payload), lo, hi)
+		payload = xorStart(payload, stream[skip:])
 	}
 }
 
@@ -195,15 +196,19 @@ func xorStart(data, with []byte) []byte {
 	return data
 }
 
-// messageMAC returns the AES-CMAC (RFC 4493) whose first four bytes are the MIC
-// of msg. It is written out because the input always has a whole first block
-// and a non-empty rest, and a hash.Hash per meter would cost more than the MAC.
+// messageMAC returns the MAC whose first four bytes are the MIC of msg.
 func messageMAC(s *Session, fcnt uint32, msg []byte) block {
+	return cmac(&s.NwkSKey, uplinkBlock(0x49, s.Addr, fcnt, byte(len(msg))), msg)
+}
+
+// cmac returns the AES-CMAC (RFC 4493) of a first block and msg. It is written out because
+// msg is never empty, and a hash.Hash per meter would cost more than the MAC.
+func cmac(key *Key, state block, msg []byte) block {
 	var c aes128.Cipher
 	var subkey, last block
-	state, whole := uplinkBlock(0x49, s.Addr, fcnt, byte(len(msg))), (len(msg)-1)&^15
+	whole := (len(msg) - 1) &^ 15
 	n := copy(last[:], msg[whole:])
-	c.SetKey((*block)(&s.NwkSKey))
+	c.SetKey((*block)(key))
 	c.Encrypt(&subkey)
 	c.Encrypt(&state)
 	c.Chain(&state, msg[:whole])

@@ -23,9 +23,11 @@ const (
 	// Full takes the airtime of Lean, and fills the last LoRa block with more checks.
 	// It also carries the uplinks that the others leave to Plain.
 	Full
+	// Conformant is Plain, with a tag that the application puts before the reading.
+	Conformant
 )
 
-var profileNames = [...]string{Plain: "plain", Lean: "lean", Strong: "strong", Spread: "spread", Full: "full"}
+var profileNames = [...]string{Plain: "plain", Lean: "lean", Strong: "strong", Spread: "spread", Full: "full", Conformant: "conformant"}
 
 // ParseProfile reads a profile's name, in any letter case.
 func ParseProfile(s string) (Profile, error) {
@@ -34,7 +36,7 @@ func ParseProfile(s string) (Profile, error) {
 			return Profile(p), nil
 		}
 	}
-	return 0, errors.New("a profile must be plain, full, lean, spread or strong")
+	return 0, errors.New("a profile must be plain, conformant, full, lean, spread or strong")
 }
 
 // Valid reports whether p is one of the profiles.

@@ -7,11 +7,12 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/lab/demo"
+	"fernmoor.example/reweave/internal/lab/sim"
 )
 
 type demoCmd struct {
 	Duration time.Duration `default:"20s" help:"How long the fleet transmits."`
-	Profile  frame.Profile `default:"full" help:"The meters' frames: full, lean, spread, strong or plain."`
+	Profile  frame.Profile `default:"full" help:"The meters' frames: full, conformant, lean, spread, strong or plain."`
 	Rate     float64       `default:"2000" help:"Readings a second."`
 	Seed     uint64        `default:"1" help:"Seed of the region and its traffic."`
 	Stay     bool          `help:"After the summary, keep the fleet and the dashboard running until Ctrl-C."`
@@ -22,7 +23,7 @@ func (c *demoCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	cluster, remove, err := localFlags{}.start(ctx, "", frame.DefaultReadingLen)
+	cluster, remove, err := localFlags{fleet: sim.Fleet{Seed: c.Seed, Profile: c.Profile}}.start(ctx, "", frame.DefaultReadingLen)
 	if err != nil {
 		return err
 	}

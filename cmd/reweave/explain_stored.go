@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 
@@ -49,6 +50,11 @@ func givenKeys() (*evidence.Keys, error) {
 	var err error
 	if keys.AppSKey, err = meterlist.ParseAppSKey(application); err != nil {
 		return nil, fmt.Errorf("REWEAVE_APP_S_KEY %w", err)
+	}
+	if text := os.Getenv("REWEAVE_TAG_KEY"); text != "" {
+		if keys.TagKey = new(frame.TagKey); keys.TagKey.UnmarshalText([]byte(text)) != nil {
+			return nil, errors.New("REWEAVE_TAG_KEY: a key must be 32 hex digits")
+		}
 	}
 	return &keys, nil
 }

@@ -11,11 +11,12 @@ import (
 )
 
 type frameCmd struct {
-	Layout frameLayoutCmd `cmd:"" help:"Show how a profile spends a frame's bits."`
+	Layout  frameLayoutCmd  `cmd:"" help:"Show how a profile spends a frame's bits."`
+	TagKeys frameTagKeysCmd `cmd:"" help:"Print the tag keys that conformant meters are to be given, as CSV."`
 }
 
 type frameLayoutCmd struct {
-	Profile      frame.Profile `required:"" placeholder:"PROFILE" help:"plain, full, lean, spread or strong."`
+	Profile      frame.Profile `required:"" placeholder:"PROFILE" help:"plain, conformant, full, lean, spread or strong."`
 	ReadingBytes int           `default:"40" help:"Length of a reading."`
 	JSON         bool          `help:"Print one JSON object."`
 }
@@ -35,6 +36,9 @@ func (c *frameLayoutCmd) Run() error {
 	}
 	text := fmt.Sprintf("profile\t%s (frame version %d)\non air\t%s%d bytes, for a reading of %d\ncounter\t%d bits\ntag\t%d bits\n",
 		d.Profile, d.Version, upTo, d.FrameBytes, d.ReadingBytes, d.CounterBits, d.TagBits)
+	if d.Profile == frame.Conformant {
+		text += fmt.Sprintf("payload\t%d more bits of tag, and then the reading\n", 8*frame.PayloadTagLen)
+	}
 	if d.RadioCRC {
 		text += "radio CRC\ton\n"
 	} else {

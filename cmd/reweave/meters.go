@@ -41,7 +41,7 @@ type metersCmd struct {
 
 // profileFlags say how meters build their frames.
 type profileFlags struct {
-	Profile   string `enum:"plain,full,lean,spread,strong," default:"" placeholder:"PROFILE" help:"plain, full, lean, spread or strong. Without it a known meter keeps its own, and a new one is plain."`
+	Profile   string `enum:"plain,conformant,full,lean,spread,strong," default:"" placeholder:"PROFILE" help:"plain, conformant, full, lean, spread or strong. Without it a known meter keeps its own, and a new one is plain."`
 	Fport     *uint8 `placeholder:"1" help:"The port that frames of a repaired profile stand for. Without it a known meter keeps its own."`
 	Confirmed *bool  `help:"They stand for confirmed uplinks. A known meter keeps its own unless you give this, or --confirmed=false."`
 	ADR       *bool  `help:"They stand for uplinks with the ADR bit. Likewise."`

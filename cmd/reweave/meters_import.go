@@ -223,6 +223,7 @@ func (c *metersImportCmd) describe(list *meterlist.List, d meterlist.Defaults) {
 		{list.ByProfile[api.Profile_PROFILE_STRONG], "strong"},
 		{list.ByProfile[api.Profile_PROFILE_SPREAD], "spread"},
 		{list.ByProfile[api.Profile_PROFILE_FULL], "full"},
+		{list.ByProfile[api.Profile_PROFILE_CONFORMANT], "conformant"},
 		{list.NoRule, "with no rule for their type"},
 		{list.NoAppSKey, "with no AppSKey, whose readings are delivered as ciphertext"},
 		{list.Pending, "with a pending session"},

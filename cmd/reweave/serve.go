@@ -19,6 +19,7 @@ import (
 type serveCmd struct {
 	Credential   string        `required:"" type:"existingfile" placeholder:"FILE" help:"This node's credential."`
 	Data         string        `required:"" placeholder:"DIR" help:"This node's data directory. If it is empty, the node fetches its share from the others."`
+	FleetKey     string        `type:"existingfile" placeholder:"FILE" help:"The key from which conformant meters' tag keys derive. All nodes need the same, if there are such meters."`
 	Listen       string        `placeholder:"ADDR" help:"Where to listen for stations, consumers, admins and peers (default: every interface, at the port of the node's address)."`
 	HTTP         string        `name:"http" placeholder:"ADDR" help:"Where to serve /metrics, /healthz and /readyz, with no authentication."`
 	Pprof        string        `placeholder:"ADDR" help:"Where to serve Go profiles, with no authentication."`
@@ -49,6 +50,10 @@ func (c *serveCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	fleetKey, err := loadFleetKey(c.FleetKey)
+	if err != nil {
+		return err
+	}
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel}))
 	if c.Pprof != "" {
 		go func() { logger.Error("cannot serve profiles", "error", http.ListenAndServe(c.Pprof, nil)) }()
@@ -59,7 +64,7 @@ func (c *serveCmd) Run(ctx context.Context) error {
 		Credential: cred, Listen: c.Listen, HTTP: c.HTTP, Logger: logger, SilenceAfter: c.SilenceAfter,
 		Settings: node.Settings{
 			Dir: c.Data, StationRate: c.StationRate, History: c.History, HistoryBytes: uint64(c.HistoryBytes), KeptBytes: uint64(c.KeptBytes),
-			DeadAfter: c.DeadAfter, KeepVote: c.KeepVote, Pulse: c.Pulse,
+			DeadAfter: c.DeadAfter, KeepVote: c.KeepVote, Pulse: c.Pulse, FleetKey: fleetKey,
 			Exit: func(why error) {
 				logger.Error("cannot read the log", "error", why)
 				os.Exit(1)

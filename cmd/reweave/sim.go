@@ -17,11 +17,12 @@ type simCmd struct {
 	Generate simGenerateCmd `cmd:"" help:"Write a reception log to standard output."`
 	Score    simScoreCmd    `cmd:"" help:"Measure repair alone on a reception log."`
 	Run      simRunCmd      `cmd:"" help:"Play a log or a scenario to a real cluster, and audit what comes back."`
+	FleetKey simFleetKeyCmd `cmd:"" help:"Print the fleet key that a running cluster needs for simulated conformant meters."`
 }
 
 // fleetFlags say which meters send a log's transmissions.
 type fleetFlags struct {
-	Profile      frame.Profile `required:"" placeholder:"PROFILE" help:"plain, full, lean, spread or strong."`
+	Profile      frame.Profile `required:"" placeholder:"PROFILE" help:"plain, conformant, full, lean, spread or strong."`
 	ReadingBytes int           `default:"40" help:"Length of a reading that no payload describes."`
 	FrameVersion uint8         `default:"2" enum:"1,2,3" help:"Version of the frame that the meters send."`
 	ReceivedCRC  bool          `name:"received-crc" help:"Stations pass on the CRC that came with a plain frame."`
@@ -171,4 +172,18 @@ func (c *simScoreCmd) Run() error {
 		return cmp.Or(json.NewEncoder(os.Stdout).Encode(result), result.Err())
 	}
 	return cmp.Or(result.WriteText(os.Stdout), result.Err())
+}
+
+type simFleetKeyCmd struct {
+	Seed uint64 `default:"1" help:"Seed of the fleet."`
+	JSON bool   `help:"Print one JSON object."`
+}
+
+func (c *simFleetKeyCmd) Run() error {
+	line := "%x\n"
+	if c.JSON {
+		line = `{"fleet_key":"%x"}` + "\n"
+	}
+	_, err := fmt.Printf(line, sim.Fleet{Seed: c.Seed}.Key().Key[:])
+	return err
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/pbnjay/memory"
 
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/cli"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/play"
@@ -84,6 +85,7 @@ func (c *simRunCmd) run(ctx context.Context, profile *os.File) error {
 				return err
 			}
 		}
+		c.Local.fleet = sim.Fleet{Seed: c.Fleet.Seed, Profile: c.Fleet.Profile}
 		config.Local, remove, err = c.Local.start(ctx, c.Dir, readingBytes, specs...)
 		if err == nil {
 			defer remove()
@@ -203,13 +205,20 @@ type localFlags struct {
 	ServeFlags   string `placeholder:"FLAGS" help:"More flags for each node, such as --serve-flags='--pulse 5ms'."`
 	Program      string `type:"existingfile" placeholder:"FILE" help:"Run the nodes with this reweave program, to measure another release under the same load."`
 	Pprof        bool   `help:"Have each node serve profiles, and say where."`
+
+	fleet sim.Fleet // if it is conformant, the nodes get its key
 }
 
 // start starts a cluster in dir, or with none in a temporary directory. Remove
 // kills the nodes, and deletes a temporary directory.
 func (f localFlags) start(ctx context.Context, dir string, readingBytes int, specs ...localcluster.NodeSpec) (c *localcluster.Cluster, remove func(), err error) {
 	config := localcluster.Config{Dir: dir, Binary: f.Program, Nodes: f.Nodes, Replicas: f.Replicas, Specs: specs, CoresPerNode: f.CoresPerNode, Shards: f.Shards, ReadingBytes: readingBytes}
-	temporary := ""
+	temporary, keyFile := "", ""
+	if f.fleet.Profile == frame.Conformant {
+		if keyFile, err = saveFleetKey(f.fleet.Key()); err != nil {
+			return nil, nil, err
+		}
+	}
 	if dir == "" {
 		temporary, err = os.MkdirTemp("", "reweave-")
 		if err != nil {
@@ -219,6 +228,9 @@ func (f localFlags) start(ctx context.Context, dir string, readingBytes int, spe
 	}
 	config.ServeFlags = func(id uint32) []string {
 		flags := strings.Fields(f.ServeFlags)
+		if keyFile != "" {
+			flags = append(flags, "--fleet-key="+keyFile)
+		}
 		if f.Pprof {
 			address, _ := localcluster.FreeAddress() // without one, the node serves none
 			say("Node %d serves profiles at http://%s/debug/pprof/", id, address)
@@ -228,12 +240,12 @@ func (f localFlags) start(ctx context.Context, dir string, readingBytes int, spe
 	}
 	c, err = localcluster.Start(ctx, config)
 	if err != nil {
-		return nil, nil, errors.Join(err, os.RemoveAll(temporary))
+		return nil, nil, errors.Join(err, os.RemoveAll(temporary), os.RemoveAll(keyFile))
 	}
 	say("Started %d nodes.", len(c.Nodes()))
 	return c, func() {
 		c.Close()
-		if err := os.RemoveAll(temporary); err != nil {
+		if err := errors.Join(os.RemoveAll(temporary), os.RemoveAll(keyFile)); err != nil {
 			say("Could not clean up: %v", err)
 		}
 	}, nil

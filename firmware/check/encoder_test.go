@@ -63,16 +63,16 @@ func compareWithGo(t *testing.T, define string, last frame.Profile) {
 
 // The limits are the README's figures, rounded up to allow for other compiler versions.
 func TestEncoderFitsASmallMicrocontroller(t *testing.T) {
-	t.Run("whole", func(t *testing.T) { checkSize(t, "-UREWEAVE_NO_SPREAD", 3712, 2304) })
-	t.Run("without full", func(t *testing.T) { checkSize(t, "-DREWEAVE_NO_FULL", 3328, 1280) })
-	t.Run("without spread", func(t *testing.T) { checkSize(t, "-DREWEAVE_NO_SPREAD", 1664, 640) })
+	t.Run("whole", func(t *testing.T) { checkSize(t, "../reweave.c", "-UREWEAVE_NO_SPREAD", 3712, 2304) })
+	t.Run("without full", func(t *testing.T) { checkSize(t, "../reweave.c", "-DREWEAVE_NO_FULL", 3328, 1280) })
+	t.Run("without spread", func(t *testing.T) { checkSize(t, "../reweave.c", "-DREWEAVE_NO_SPREAD", 1664, 640) })
 }
 
-func checkSize(t *testing.T, define string, maxFlash, maxStack int) {
+func checkSize(t *testing.T, source, define string, maxFlash, maxStack int) {
 	t.Helper()
 	for _, cpu := range []string{"cortex-m0plus", "cortex-m4"} {
 		object := filepath.Join(t.TempDir(), "reweave.o")
-		run(t, "", "arm-none-eabi-gcc", append(strictC99, define, "-Os", "-mthumb", "-mcpu="+cpu, "-fstack-usage", "-c", "-o", object, "../reweave.c")...)
+		run(t, "", "arm-none-eabi-gcc", append(strictC99, define, "-Os", "-mthumb", "-mcpu="+cpu, "-fstack-usage", "-c", "-o", object, source)...)
 
 		var flash, data, bss int
 		_, sizes, _ := strings.Cut(run(t, "", "arm-none-eabi-size", object), "\n")

@@ -1261,7 +1261,9 @@ type Candidates struct {
 	// For each report, as in a Stray. It is empty if all are still within timing.Hold.
 	WaitedS []uint32 `protobuf:"varint,9,rep,packed,name=waited_s,json=waitedS,proto3" json:"waited_s,omitempty"`
 	// For each report, as in a Stray.
-	Epochs        []uint32 `protobuf:"varint,10,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	Epochs []uint32 `protobuf:"varint,10,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	// For a conformant frame, this takes the place of the candidates.
+	Listing       *Listing `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1373,6 +1375,99 @@ func (x *Candidates) GetEpochs() []uint32 {
 	return nil
 }
 
+func (x *Candidates) GetListing() *Listing {
+	if x != nil {
+		return x.Listing
+	}
+	return nil
+}
+
+// Listing has the readings that one session may have sent in a conformant frame.
+type Listing struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Session   uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
+	Addr      uint32                 `protobuf:"fixed32,2,opt,name=addr,proto3" json:"addr,omitempty"`
+	Fcnt      uint32                 `protobuf:"varint,3,opt,name=fcnt,proto3" json:"fcnt,omitempty"`
+	Confirmed bool                   `protobuf:"varint,4,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// They lie end to end in the clear, likeliest first, and each has a chance.
+	Readings      []byte    `protobuf:"bytes,5,opt,name=readings,proto3" json:"readings,omitempty"`
+	Chances       []float32 `protobuf:"fixed32,6,rep,packed,name=chances,proto3" json:"chances,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Listing) Reset() {
+	*x = Listing{}
+	mi := &file_peer_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Listing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Listing) ProtoMessage() {}
+
+func (x *Listing) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Listing.ProtoReflect.Descriptor instead.
+func (*Listing) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Listing) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *Listing) GetAddr() uint32 {
+	if x != nil {
+		return x.Addr
+	}
+	return 0
+}
+
+func (x *Listing) GetFcnt() uint32 {
+	if x != nil {
+		return x.Fcnt
+	}
+	return 0
+}
+
+func (x *Listing) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
+}
+
+func (x *Listing) GetReadings() []byte {
+	if x != nil {
+		return x.Readings
+	}
+	return nil
+}
+
+func (x *Listing) GetChances() []float32 {
+	if x != nil {
+		return x.Chances
+	}
+	return nil
+}
+
 type Candidate struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Frame  []byte                 `protobuf:"bytes,1,opt,name=frame,proto3" json:"frame,omitempty"`
@@ -1396,7 +1491,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1503,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1516,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Candidate) GetFrame() []byte {
@@ -1493,7 +1588,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1600,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1613,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Resolution) GetHeld() []uint64 {
@@ -1561,7 +1656,7 @@ type Stray struct {
 
 func (x *Stray) Reset() {
 	*x = Stray{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1668,7 @@ func (x *Stray) String() string {
 func (*Stray) ProtoMessage() {}
 
 func (x *Stray) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1681,7 @@ func (x *Stray) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stray.ProtoReflect.Descriptor instead.
 func (*Stray) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Stray) GetShard() uint32 {
@@ -1641,7 +1736,7 @@ type TypesRequest struct {
 
 func (x *TypesRequest) Reset() {
 	*x = TypesRequest{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1748,7 @@ func (x *TypesRequest) String() string {
 func (*TypesRequest) ProtoMessage() {}
 
 func (x *TypesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1761,7 @@ func (x *TypesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TypesRequest.ProtoReflect.Descriptor instead.
 func (*TypesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TypesRequest) GetShard() uint32 {
@@ -1694,7 +1789,7 @@ type LabelsRequest struct {
 
 func (x *LabelsRequest) Reset() {
 	*x = LabelsRequest{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1801,7 @@ func (x *LabelsRequest) String() string {
 func (*LabelsRequest) ProtoMessage() {}
 
 func (x *LabelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1814,7 @@ func (x *LabelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LabelsRequest.ProtoReflect.Descriptor instead.
 func (*LabelsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LabelsRequest) GetDevEuis() []uint64 {
@@ -1746,7 +1841,7 @@ type StoredLabels struct {
 
 func (x *StoredLabels) Reset() {
 	*x = StoredLabels{}
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1853,7 @@ func (x *StoredLabels) String() string {
 func (*StoredLabels) ProtoMessage() {}
 
 func (x *StoredLabels) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1866,7 @@ func (x *StoredLabels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredLabels.ProtoReflect.Descriptor instead.
 func (*StoredLabels) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{24}
+	return file_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StoredLabels) GetLabels() []string {
@@ -1793,7 +1888,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1900,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1913,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{25}
+	return file_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Origin) GetDevEui() uint64 {
@@ -1852,7 +1947,7 @@ type Types struct {
 
 func (x *Types) Reset() {
 	*x = Types{}
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +1959,7 @@ func (x *Types) String() string {
 func (*Types) ProtoMessage() {}
 
 func (x *Types) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +1972,7 @@ func (x *Types) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Types.ProtoReflect.Descriptor instead.
 func (*Types) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{26}
+	return file_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Types) GetTypes() []string {
@@ -1897,7 +1992,7 @@ type RelayStatusRequest struct {
 
 func (x *RelayStatusRequest) Reset() {
 	*x = RelayStatusRequest{}
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +2004,7 @@ func (x *RelayStatusRequest) String() string {
 func (*RelayStatusRequest) ProtoMessage() {}
 
 func (x *RelayStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +2017,7 @@ func (x *RelayStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayStatusRequest.ProtoReflect.Descriptor instead.
 func (*RelayStatusRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{27}
+	return file_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RelayStatusRequest) GetNode() uint32 {
@@ -2049,7 +2144,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04Lead\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
-	"\asettled\x18\x03 \x01(\bR\asettled\"\xfa\x02\n" +
+	"\asettled\x18\x03 \x01(\bR\asettled\"\xb1\x03\n" +
 	"\n" +
 	"Candidates\x12=\n" +
 	"\n" +
@@ -2065,7 +2160,15 @@ const file_peer_proto_rawDesc = "" +
 	"\x05early\x18\b \x01(\bR\x05early\x12\x19\n" +
 	"\bwaited_s\x18\t \x03(\rR\awaitedS\x12\x16\n" +
 	"\x06epochs\x18\n" +
-	" \x03(\rR\x06epochs\"\xd5\x01\n" +
+	" \x03(\rR\x06epochs\x125\n" +
+	"\alisting\x18< \x01(\v2\x1b.reweave.control.v1.ListingR\alisting\"\x9f\x01\n" +
+	"\aListing\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
+	"\x04addr\x18\x02 \x01(\aR\x04addr\x12\x12\n" +
+	"\x04fcnt\x18\x03 \x01(\rR\x04fcnt\x12\x1c\n" +
+	"\tconfirmed\x18\x04 \x01(\bR\tconfirmed\x12\x1a\n" +
+	"\breadings\x18\x05 \x01(\fR\breadings\x12\x18\n" +
+	"\achances\x18\x06 \x03(\x02R\achances\"\xd5\x01\n" +
 	"\tCandidate\x12\x14\n" +
 	"\x05frame\x18\x01 \x01(\fR\x05frame\x12\x16\n" +
 	"\x06likely\x18\x02 \x01(\bR\x06likely\x12\x12\n" +
@@ -2146,7 +2249,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_peer_proto_goTypes = []any{
 	(*Replica)(nil),                     // 0: reweave.control.v1.Replica
 	(*BlocksRequest)(nil),               // 1: reweave.control.v1.BlocksRequest
@@ -2167,116 +2270,118 @@ var file_peer_proto_goTypes = []any{
 	(*HeardRelief)(nil),                 // 16: reweave.control.v1.HeardRelief
 	(*Lead)(nil),                        // 17: reweave.control.v1.Lead
 	(*Candidates)(nil),                  // 18: reweave.control.v1.Candidates
-	(*Candidate)(nil),                   // 19: reweave.control.v1.Candidate
-	(*Resolution)(nil),                  // 20: reweave.control.v1.Resolution
-	(*Stray)(nil),                       // 21: reweave.control.v1.Stray
-	(*TypesRequest)(nil),                // 22: reweave.control.v1.TypesRequest
-	(*LabelsRequest)(nil),               // 23: reweave.control.v1.LabelsRequest
-	(*StoredLabels)(nil),                // 24: reweave.control.v1.StoredLabels
-	(*Origin)(nil),                      // 25: reweave.control.v1.Origin
-	(*Types)(nil),                       // 26: reweave.control.v1.Types
-	(*RelayStatusRequest)(nil),          // 27: reweave.control.v1.RelayStatusRequest
-	nil,                                 // 28: reweave.control.v1.DayList.AsOfUnixMsEntry
-	(*api.SessionInfo)(nil),             // 29: reweave.v1.SessionInfo
-	(*api.Reading)(nil),                 // 30: reweave.v1.Reading
-	(*api.MeterHistoryRequest)(nil),     // 31: reweave.v1.MeterHistoryRequest
-	(*api.Accounts)(nil),                // 32: reweave.v1.Accounts
-	(*api.Relief)(nil),                  // 33: reweave.v1.Relief
-	(*api.StatusRequest)(nil),           // 34: reweave.v1.StatusRequest
-	(*api.GetTopologyRequest)(nil),      // 35: reweave.v1.GetTopologyRequest
-	(*api.CorrectReadingsRequest)(nil),  // 36: reweave.v1.CorrectReadingsRequest
-	(*api.ListMetersRequest)(nil),       // 37: reweave.v1.ListMetersRequest
-	(*api.ListKeptRequest)(nil),         // 38: reweave.v1.ListKeptRequest
-	(*api.Topology)(nil),                // 39: reweave.v1.Topology
-	(*api.AcceptLossRequest)(nil),       // 40: reweave.v1.AcceptLossRequest
-	(*api.VouchRequest)(nil),            // 41: reweave.v1.VouchRequest
-	(*api.DiscardSetAsideRequest)(nil),  // 42: reweave.v1.DiscardSetAsideRequest
-	(*api.GetTicketRequest)(nil),        // 43: reweave.v1.GetTicketRequest
-	(*UnexplainedQuery)(nil),            // 44: reweave.control.v1.UnexplainedQuery
-	(*SearchAgainRequest)(nil),          // 45: reweave.control.v1.SearchAgainRequest
-	(*api.NodeStatus)(nil),              // 46: reweave.v1.NodeStatus
-	(*api.Explanation)(nil),             // 47: reweave.v1.Explanation
-	(*api.MeterHistory)(nil),            // 48: reweave.v1.MeterHistory
-	(*api.Corrections)(nil),             // 49: reweave.v1.Corrections
-	(*api.MeterPage)(nil),               // 50: reweave.v1.MeterPage
-	(*api.KeptPage)(nil),                // 51: reweave.v1.KeptPage
-	(*api.AcceptLossResponse)(nil),      // 52: reweave.v1.AcceptLossResponse
-	(*api.VouchResponse)(nil),           // 53: reweave.v1.VouchResponse
-	(*api.DiscardSetAsideResponse)(nil), // 54: reweave.v1.DiscardSetAsideResponse
-	(*Ticket)(nil),                      // 55: reweave.control.v1.Ticket
-	(*UnexplainedPage)(nil),             // 56: reweave.control.v1.UnexplainedPage
-	(*SearchAgainReply)(nil),            // 57: reweave.control.v1.SearchAgainReply
+	(*Listing)(nil),                     // 19: reweave.control.v1.Listing
+	(*Candidate)(nil),                   // 20: reweave.control.v1.Candidate
+	(*Resolution)(nil),                  // 21: reweave.control.v1.Resolution
+	(*Stray)(nil),                       // 22: reweave.control.v1.Stray
+	(*TypesRequest)(nil),                // 23: reweave.control.v1.TypesRequest
+	(*LabelsRequest)(nil),               // 24: reweave.control.v1.LabelsRequest
+	(*StoredLabels)(nil),                // 25: reweave.control.v1.StoredLabels
+	(*Origin)(nil),                      // 26: reweave.control.v1.Origin
+	(*Types)(nil),                       // 27: reweave.control.v1.Types
+	(*RelayStatusRequest)(nil),          // 28: reweave.control.v1.RelayStatusRequest
+	nil,                                 // 29: reweave.control.v1.DayList.AsOfUnixMsEntry
+	(*api.SessionInfo)(nil),             // 30: reweave.v1.SessionInfo
+	(*api.Reading)(nil),                 // 31: reweave.v1.Reading
+	(*api.MeterHistoryRequest)(nil),     // 32: reweave.v1.MeterHistoryRequest
+	(*api.Accounts)(nil),                // 33: reweave.v1.Accounts
+	(*api.Relief)(nil),                  // 34: reweave.v1.Relief
+	(*api.StatusRequest)(nil),           // 35: reweave.v1.StatusRequest
+	(*api.GetTopologyRequest)(nil),      // 36: reweave.v1.GetTopologyRequest
+	(*api.CorrectReadingsRequest)(nil),  // 37: reweave.v1.CorrectReadingsRequest
+	(*api.ListMetersRequest)(nil),       // 38: reweave.v1.ListMetersRequest
+	(*api.ListKeptRequest)(nil),         // 39: reweave.v1.ListKeptRequest
+	(*api.Topology)(nil),                // 40: reweave.v1.Topology
+	(*api.AcceptLossRequest)(nil),       // 41: reweave.v1.AcceptLossRequest
+	(*api.VouchRequest)(nil),            // 42: reweave.v1.VouchRequest
+	(*api.DiscardSetAsideRequest)(nil),  // 43: reweave.v1.DiscardSetAsideRequest
+	(*api.GetTicketRequest)(nil),        // 44: reweave.v1.GetTicketRequest
+	(*UnexplainedQuery)(nil),            // 45: reweave.control.v1.UnexplainedQuery
+	(*SearchAgainRequest)(nil),          // 46: reweave.control.v1.SearchAgainRequest
+	(*api.NodeStatus)(nil),              // 47: reweave.v1.NodeStatus
+	(*api.Explanation)(nil),             // 48: reweave.v1.Explanation
+	(*api.MeterHistory)(nil),            // 49: reweave.v1.MeterHistory
+	(*api.Corrections)(nil),             // 50: reweave.v1.Corrections
+	(*api.MeterPage)(nil),               // 51: reweave.v1.MeterPage
+	(*api.KeptPage)(nil),                // 52: reweave.v1.KeptPage
+	(*api.AcceptLossResponse)(nil),      // 53: reweave.v1.AcceptLossResponse
+	(*api.VouchResponse)(nil),           // 54: reweave.v1.VouchResponse
+	(*api.DiscardSetAsideResponse)(nil), // 55: reweave.v1.DiscardSetAsideResponse
+	(*Ticket)(nil),                      // 56: reweave.control.v1.Ticket
+	(*UnexplainedPage)(nil),             // 57: reweave.control.v1.UnexplainedPage
+	(*SearchAgainReply)(nil),            // 58: reweave.control.v1.SearchAgainReply
 }
 var file_peer_proto_depIdxs = []int32{
 	0,  // 0: reweave.control.v1.BlocksRequest.replica:type_name -> reweave.control.v1.Replica
 	0,  // 1: reweave.control.v1.TombstonesRequest.replica:type_name -> reweave.control.v1.Replica
-	29, // 2: reweave.control.v1.TraceRequest.session:type_name -> reweave.v1.SessionInfo
-	30, // 3: reweave.control.v1.TraceRequest.neighbours:type_name -> reweave.v1.Reading
-	31, // 4: reweave.control.v1.HistoryRequest.of:type_name -> reweave.v1.MeterHistoryRequest
-	28, // 5: reweave.control.v1.DayList.as_of_unix_ms:type_name -> reweave.control.v1.DayList.AsOfUnixMsEntry
-	32, // 6: reweave.control.v1.Day.accounts:type_name -> reweave.v1.Accounts
+	30, // 2: reweave.control.v1.TraceRequest.session:type_name -> reweave.v1.SessionInfo
+	31, // 3: reweave.control.v1.TraceRequest.neighbours:type_name -> reweave.v1.Reading
+	32, // 4: reweave.control.v1.HistoryRequest.of:type_name -> reweave.v1.MeterHistoryRequest
+	29, // 5: reweave.control.v1.DayList.as_of_unix_ms:type_name -> reweave.control.v1.DayList.AsOfUnixMsEntry
+	33, // 6: reweave.control.v1.Day.accounts:type_name -> reweave.v1.Accounts
 	17, // 7: reweave.control.v1.Beacon.leads:type_name -> reweave.control.v1.Lead
-	33, // 8: reweave.control.v1.Beacon.relief:type_name -> reweave.v1.Relief
+	34, // 8: reweave.control.v1.Beacon.relief:type_name -> reweave.v1.Relief
 	16, // 9: reweave.control.v1.Beacon.hears_relieved:type_name -> reweave.control.v1.HeardRelief
-	33, // 10: reweave.control.v1.HeardRelief.relief:type_name -> reweave.v1.Relief
-	19, // 11: reweave.control.v1.Candidates.candidates:type_name -> reweave.control.v1.Candidate
-	25, // 12: reweave.control.v1.TypesRequest.origins:type_name -> reweave.control.v1.Origin
-	34, // 13: reweave.control.v1.RelayStatusRequest.request:type_name -> reweave.v1.StatusRequest
-	35, // 14: reweave.control.v1.Peer.GetTopology:input_type -> reweave.v1.GetTopologyRequest
-	34, // 15: reweave.control.v1.Peer.GetStatus:input_type -> reweave.v1.StatusRequest
-	27, // 16: reweave.control.v1.Peer.RelayStatus:input_type -> reweave.control.v1.RelayStatusRequest
-	8,  // 17: reweave.control.v1.Peer.Trace:input_type -> reweave.control.v1.TraceRequest
-	9,  // 18: reweave.control.v1.Peer.SearchHistory:input_type -> reweave.control.v1.HistoryRequest
-	36, // 19: reweave.control.v1.Peer.DecryptAgain:input_type -> reweave.v1.CorrectReadingsRequest
-	22, // 20: reweave.control.v1.Peer.GetTypes:input_type -> reweave.control.v1.TypesRequest
-	23, // 21: reweave.control.v1.Peer.ReadLabels:input_type -> reweave.control.v1.LabelsRequest
-	37, // 22: reweave.control.v1.Peer.ListSessions:input_type -> reweave.v1.ListMetersRequest
-	38, // 23: reweave.control.v1.Peer.ListKept:input_type -> reweave.v1.ListKeptRequest
-	10, // 24: reweave.control.v1.Peer.GetShardAccounts:input_type -> reweave.control.v1.ShardAccountsRequest
-	11, // 25: reweave.control.v1.Peer.ListDays:input_type -> reweave.control.v1.ListDaysRequest
-	13, // 26: reweave.control.v1.Peer.GetDay:input_type -> reweave.control.v1.DayRequest
-	39, // 27: reweave.control.v1.Peer.EnterHistory:input_type -> reweave.v1.Topology
-	40, // 28: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
-	41, // 29: reweave.control.v1.Peer.Vouch:input_type -> reweave.v1.VouchRequest
-	42, // 30: reweave.control.v1.Peer.DiscardSetAside:input_type -> reweave.v1.DiscardSetAsideRequest
-	43, // 31: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
-	43, // 32: reweave.control.v1.Peer.GetClocks:input_type -> reweave.v1.GetTicketRequest
-	5,  // 33: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
-	1,  // 34: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
-	44, // 35: reweave.control.v1.Peer.FindUnexplained:input_type -> reweave.control.v1.UnexplainedQuery
-	45, // 36: reweave.control.v1.Peer.SearchAgain:input_type -> reweave.control.v1.SearchAgainRequest
-	0,  // 37: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
-	2,  // 38: reweave.control.v1.Peer.GetTombstones:input_type -> reweave.control.v1.TombstonesRequest
-	39, // 39: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
-	46, // 40: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
-	46, // 41: reweave.control.v1.Peer.RelayStatus:output_type -> reweave.v1.NodeStatus
-	47, // 42: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
-	48, // 43: reweave.control.v1.Peer.SearchHistory:output_type -> reweave.v1.MeterHistory
-	49, // 44: reweave.control.v1.Peer.DecryptAgain:output_type -> reweave.v1.Corrections
-	26, // 45: reweave.control.v1.Peer.GetTypes:output_type -> reweave.control.v1.Types
-	24, // 46: reweave.control.v1.Peer.ReadLabels:output_type -> reweave.control.v1.StoredLabels
-	50, // 47: reweave.control.v1.Peer.ListSessions:output_type -> reweave.v1.MeterPage
-	51, // 48: reweave.control.v1.Peer.ListKept:output_type -> reweave.v1.KeptPage
-	32, // 49: reweave.control.v1.Peer.GetShardAccounts:output_type -> reweave.v1.Accounts
-	12, // 50: reweave.control.v1.Peer.ListDays:output_type -> reweave.control.v1.DayList
-	14, // 51: reweave.control.v1.Peer.GetDay:output_type -> reweave.control.v1.Day
-	52, // 52: reweave.control.v1.Peer.EnterHistory:output_type -> reweave.v1.AcceptLossResponse
-	52, // 53: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
-	53, // 54: reweave.control.v1.Peer.Vouch:output_type -> reweave.v1.VouchResponse
-	54, // 55: reweave.control.v1.Peer.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
-	7,  // 56: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
-	55, // 57: reweave.control.v1.Peer.GetClocks:output_type -> reweave.control.v1.Ticket
-	6,  // 58: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
-	3,  // 59: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
-	56, // 60: reweave.control.v1.Peer.FindUnexplained:output_type -> reweave.control.v1.UnexplainedPage
-	57, // 61: reweave.control.v1.Peer.SearchAgain:output_type -> reweave.control.v1.SearchAgainReply
-	4,  // 62: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
-	3,  // 63: reweave.control.v1.Peer.GetTombstones:output_type -> reweave.control.v1.Blocks
-	39, // [39:64] is the sub-list for method output_type
-	14, // [14:39] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	34, // 10: reweave.control.v1.HeardRelief.relief:type_name -> reweave.v1.Relief
+	20, // 11: reweave.control.v1.Candidates.candidates:type_name -> reweave.control.v1.Candidate
+	19, // 12: reweave.control.v1.Candidates.listing:type_name -> reweave.control.v1.Listing
+	26, // 13: reweave.control.v1.TypesRequest.origins:type_name -> reweave.control.v1.Origin
+	35, // 14: reweave.control.v1.RelayStatusRequest.request:type_name -> reweave.v1.StatusRequest
+	36, // 15: reweave.control.v1.Peer.GetTopology:input_type -> reweave.v1.GetTopologyRequest
+	35, // 16: reweave.control.v1.Peer.GetStatus:input_type -> reweave.v1.StatusRequest
+	28, // 17: reweave.control.v1.Peer.RelayStatus:input_type -> reweave.control.v1.RelayStatusRequest
+	8,  // 18: reweave.control.v1.Peer.Trace:input_type -> reweave.control.v1.TraceRequest
+	9,  // 19: reweave.control.v1.Peer.SearchHistory:input_type -> reweave.control.v1.HistoryRequest
+	37, // 20: reweave.control.v1.Peer.DecryptAgain:input_type -> reweave.v1.CorrectReadingsRequest
+	23, // 21: reweave.control.v1.Peer.GetTypes:input_type -> reweave.control.v1.TypesRequest
+	24, // 22: reweave.control.v1.Peer.ReadLabels:input_type -> reweave.control.v1.LabelsRequest
+	38, // 23: reweave.control.v1.Peer.ListSessions:input_type -> reweave.v1.ListMetersRequest
+	39, // 24: reweave.control.v1.Peer.ListKept:input_type -> reweave.v1.ListKeptRequest
+	10, // 25: reweave.control.v1.Peer.GetShardAccounts:input_type -> reweave.control.v1.ShardAccountsRequest
+	11, // 26: reweave.control.v1.Peer.ListDays:input_type -> reweave.control.v1.ListDaysRequest
+	13, // 27: reweave.control.v1.Peer.GetDay:input_type -> reweave.control.v1.DayRequest
+	40, // 28: reweave.control.v1.Peer.EnterHistory:input_type -> reweave.v1.Topology
+	41, // 29: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
+	42, // 30: reweave.control.v1.Peer.Vouch:input_type -> reweave.v1.VouchRequest
+	43, // 31: reweave.control.v1.Peer.DiscardSetAside:input_type -> reweave.v1.DiscardSetAsideRequest
+	44, // 32: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
+	44, // 33: reweave.control.v1.Peer.GetClocks:input_type -> reweave.v1.GetTicketRequest
+	5,  // 34: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
+	1,  // 35: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
+	45, // 36: reweave.control.v1.Peer.FindUnexplained:input_type -> reweave.control.v1.UnexplainedQuery
+	46, // 37: reweave.control.v1.Peer.SearchAgain:input_type -> reweave.control.v1.SearchAgainRequest
+	0,  // 38: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
+	2,  // 39: reweave.control.v1.Peer.GetTombstones:input_type -> reweave.control.v1.TombstonesRequest
+	40, // 40: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
+	47, // 41: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
+	47, // 42: reweave.control.v1.Peer.RelayStatus:output_type -> reweave.v1.NodeStatus
+	48, // 43: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
+	49, // 44: reweave.control.v1.Peer.SearchHistory:output_type -> reweave.v1.MeterHistory
+	50, // 45: reweave.control.v1.Peer.DecryptAgain:output_type -> reweave.v1.Corrections
+	27, // 46: reweave.control.v1.Peer.GetTypes:output_type -> reweave.control.v1.Types
+	25, // 47: reweave.control.v1.Peer.ReadLabels:output_type -> reweave.control.v1.StoredLabels
+	51, // 48: reweave.control.v1.Peer.ListSessions:output_type -> reweave.v1.MeterPage
+	52, // 49: reweave.control.v1.Peer.ListKept:output_type -> reweave.v1.KeptPage
+	33, // 50: reweave.control.v1.Peer.GetShardAccounts:output_type -> reweave.v1.Accounts
+	12, // 51: reweave.control.v1.Peer.ListDays:output_type -> reweave.control.v1.DayList
+	14, // 52: reweave.control.v1.Peer.GetDay:output_type -> reweave.control.v1.Day
+	53, // 53: reweave.control.v1.Peer.EnterHistory:output_type -> reweave.v1.AcceptLossResponse
+	53, // 54: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
+	54, // 55: reweave.control.v1.Peer.Vouch:output_type -> reweave.v1.VouchResponse
+	55, // 56: reweave.control.v1.Peer.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
+	7,  // 57: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
+	56, // 58: reweave.control.v1.Peer.GetClocks:output_type -> reweave.control.v1.Ticket
+	6,  // 59: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
+	3,  // 60: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
+	57, // 61: reweave.control.v1.Peer.FindUnexplained:output_type -> reweave.control.v1.UnexplainedPage
+	58, // 62: reweave.control.v1.Peer.SearchAgain:output_type -> reweave.control.v1.SearchAgainReply
+	4,  // 63: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
+	3,  // 64: reweave.control.v1.Peer.GetTombstones:output_type -> reweave.control.v1.Blocks
+	40, // [40:65] is the sub-list for method output_type
+	15, // [15:40] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2293,7 +2398,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

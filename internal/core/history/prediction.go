@@ -19,6 +19,16 @@ func (p *Prediction) Surprise(reading []byte) (bits float64) {
 	return bits
 }
 
+// Flatten makes it that of a reading of which nothing is known.
+func (p *Prediction) Flatten(readingLen int) {
+	p.Bytes = p.Bytes[:0]
+	for range readingLen {
+		p.Bytes = append(p.Bytes, Byte{leaf: &noLeaf, floor: 1.0 / 256})
+	}
+}
+
+var noLeaf leaf
+
 // A Byte is the distribution of one byte of a reading. No value's chance is zero.
 type Byte struct {
 	leaf    *leaf

@@ -97,6 +97,14 @@ func newCode(l *frame.Layout) *code {
 	return c
 }
 
+// chainsAt takes any spreading factor that a station may claim.
+func (c *code) chainsAt(sf uint8) []*chain {
+	if sf > maxSF {
+		sf = 0
+	}
+	return c.chains[sf]
+}
+
 // compact puts a syndrome's header beside its checks, so that the equations of
 // a short frame fit one word.
 func compact(s frame.Syndrome) vec {

@@ -48,10 +48,7 @@ func (d *decoder) hear(copies []repair.Copy, m *Match) {
 		h, c := &d.copies[i], &d.ranked[i]
 		h.bits.load(c.Frame)
 		h.norm, h.wrong = neverCost, h.wrong[:0]
-		h.marks, h.chains, h.target = c.Marks, d.chains[0], d.syndrome(c.Frame, m.Addr, m.FCnt)
-		if c.SF <= maxSF {
-			h.chains = d.chains[c.SF]
-		}
+		h.marks, h.chains, h.target = c.Marks, d.chainsAt(c.SF), d.syndrome(c.Frame, m.Addr, m.FCnt)
 		clear(h.addrFlips[:d.words])
 		for bit := range ones([]uint64{uint64(l.NwkAddr(c.Frame) ^ m.Addr.NwkAddr())}) {
 			h.addrFlips.flip(int(d.addrAt[bit]))
@@ -59,16 +56,20 @@ func (d *decoder) hear(copies []repair.Copy, m *Match) {
 		}
 		h.evidence = d.evidence(h.marks, h.target)
 		h.reading = l.AppendCipher(h.reading[:0], c.Frame)
-		h.costs = resize(h.costs, len(h.reading))
 		for j := range h.reading {
 			h.reading[j] ^= m.stream[j]
 		}
 		if i == 0 {
 			m.Model.Refine(&d.prediction, m.Trace, h.reading)
 		}
-		for j := range h.reading {
-			h.costs[j] = -log2(d.prediction.Bytes[j].P(h.reading[j]))
-		}
+		d.price(h)
+	}
+}
+
+func (d *decoder) price(h *heard) {
+	h.costs = resize(h.costs, len(h.reading))
+	for j, value := range h.reading {
+		h.costs[j] = -log2(d.prediction.Bytes[j].P(value))
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 // Sender is a meter that may have sent a frame, in one of its formats. A meter
 // that sends on port 0 or 226 encrypts with its network key, and cannot be one.
 type Sender struct {
-	Layout  *frame.Layout // a Picker passes over plain ones
+	Layout  *frame.Layout // a Picker passes over standard ones
 	Session uint64
 	Addr    frame.DevAddr
 	Next    uint32 // one more than the highest counter delivered or imported
@@ -20,6 +20,8 @@ type Sender struct {
 	Model   *history.Model // for that trace; nil if it cannot be predicted
 	// Usual is the header of its usual frames. If they are confirmed, it waits for an answer.
 	Usual frame.Header
+	// Provable says that its frames are conformant, and that its leader has the keys to check their tags.
+	Provable bool
 	// Elsewhere is nil if its frames can only lie just ahead of Next.
 	Elsewhere *Elsewhere
 }

@@ -25,6 +25,7 @@ type Searcher struct {
 	blind     *repair.Solver
 	glimpser  Glimpser
 	decoder   decoder
+	lister    lister
 	expected  []byte
 	copies    []repair.Copy
 	out, both []repair.Candidate
@@ -36,7 +37,9 @@ type Searcher struct {
 func NewSearcher(blind *repair.Solver) *Searcher { return &Searcher{blind: blind} }
 
 // Worked returns the work of all its searches so far, and of its blind solver's, in about nanoseconds.
-func (s *Searcher) Worked() int { return s.decoder.worked + s.decoder.work + s.blind.Worked() }
+func (s *Searcher) Worked() int {
+	return s.decoder.worked + s.decoder.work + s.lister.worked + s.lister.work + s.blind.Worked()
+}
 
 // Candidates returns what the copies may have been, likeliest first. Their layout
 // is l, unless m has found a sender. Without one, it is the blind solver's result.

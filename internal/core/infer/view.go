@@ -117,9 +117,8 @@ func (d *decoder) fromPrediction(v *view, h *heard) (cost float32) {
 	return cost + h.addrCost
 }
 
-// fromCopy is fromPrediction for a later copy, given the sweeps of the last.
-func (d *decoder) fromCopy(v *view, last, h *heard) (cost float32) {
-	erased := v.ratios
+// locate fills erased with the chance that each bit is in a burst, by a view's likelier trails. It returns about 1, which is the sum of their shares.
+func (d *decoder) locate(v *view, erased []float32) (all float32) {
 	clear(erased)
 	for _, s := range v.trails {
 		if share := exp2(s.fit - v.fit); share > 1e-3 {
@@ -127,9 +126,16 @@ func (d *decoder) fromCopy(v *view, last, h *heard) (cost float32) {
 			for at, k := range s.cellOf {
 				erased[at] += share * inside[k]
 			}
-			d.work += d.bits
+			d.work, all = d.work+d.bits, all+share
 		}
 	}
+	return all
+}
+
+// fromCopy is fromPrediction for a later copy, given the sweeps of the last.
+func (d *decoder) fromCopy(v *view, last, h *heard) (cost float32) {
+	erased := v.ratios
+	d.locate(v, erased)
 	product := 1.0
 	for at, e := range erased {
 		differs := last.bits.bit(at) ^ h.bits.bit(at)

@@ -8,6 +8,6 @@ var lackedBelow = [Newest + 1][]string{
 		"Another network under the prefix of a range whose first meter has yet to be registered can leave no room for its frames.",
 		"An old answer of sync can register a meter that was removed before the cluster had it, and a new device that is disabled before sync has seen it loses its readings.",
 		"A forwarder to a network server does not send what an earlier one has left in doubt, and a long list of doubts takes in delivered readings.",
-		"Meters cannot be registered with version 3 of the frame, and its `full` frames are kept but not delivered.",
+		"Meters cannot be registered as `conformant` or with version 3 of the frame, whose `full` frames are kept but not delivered.",
 	},
 }

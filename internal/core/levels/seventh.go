@@ -23,4 +23,6 @@ const (
 	EarlyFrames Rule = Seventh
 	// AlarmSettings keeps operators' thresholds and acknowledgements in the topology.
 	AlarmSettings Rule = Seventh
+	// ConformantFrames lets a meter be registered with the conformant profile, whose readings are delivered without their tags.
+	ConformantFrames Rule = Seventh
 )

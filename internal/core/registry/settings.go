@@ -42,7 +42,7 @@ func checkEach(meters []*api.Meter, check func(*api.Meter) error) error {
 
 func checkSettings(m *api.Meter) error {
 	switch {
-	case m.Profile < api.Profile_PROFILE_UNSPECIFIED || m.Profile > api.Profile_PROFILE_FULL:
+	case m.Profile < api.Profile_PROFILE_UNSPECIFIED || m.Profile > api.Profile_PROFILE_CONFORMANT:
 		return errors.New("unknown profile")
 	case m.FrameVersion > frame.Version:
 		return errors.New("frame_version must be 1, 2 or 3")
@@ -188,14 +188,25 @@ func placed[M any](list []*M, at int, message *M) []*M {
 	return append(list, message)
 }
 
-// checkVersions refuses version 3 of the frame while some node might not know it.
+// checkVersions refuses the frames that some node might not know.
 func (g Registry) checkVersions(ctx context.Context, meters []*api.Meter) error {
-	at := slices.IndexFunc(meters, func(m *api.Meter) bool { return m.FrameVersion >= frame.EarlyVersion })
-	if at < 0 {
-		return nil
+	for _, setting := range [...]struct {
+		name string
+		rule levels.Rule
+		in   func(*api.Meter) bool
+	}{
+		{"frame_version 3", levels.EarlyFrames, func(m *api.Meter) bool { return m.FrameVersion >= frame.EarlyVersion }},
+		{"the profile conformant", levels.ConformantFrames, func(m *api.Meter) bool { return m.Profile == api.Profile_PROFILE_CONFORMANT }},
+	} {
+		at := slices.IndexFunc(meters, setting.in)
+		if at < 0 {
+			continue
+		}
+		if reached, err := g.has(ctx, setting.rule); err != nil {
+			return err
+		} else if !reached {
+			return status.Errorf(codes.FailedPrecondition, "meter %s: %s needs the upgrade to be final; see `reweave status`", frame.EUI64(meters[at].DevEui), setting.name)
+		}
 	}
-	if reached, err := g.has(ctx, levels.EarlyFrames); err != nil || reached {
-		return err
-	}
-	return status.Errorf(codes.FailedPrecondition, "meter %s: frame_version 3 needs the upgrade to be final; see `reweave status`", frame.EUI64(meters[at].DevEui))
+	return nil
 }

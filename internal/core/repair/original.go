@@ -172,7 +172,7 @@ func (o Original) leastTagEvidence(heard []byte) float32 {
 // layout is for any profile. That of a full frame takes all of its cargo for the reading.
 func (o Original) layout() *frame.Layout {
 	switch o.Profile {
-	case frame.Plain:
+	case frame.Plain, frame.Conformant:
 		return frame.Default().Layout(frame.Plain)
 	case frame.Full:
 		return frame.LayoutOf(frame.Lean, len(o.Frame)).SentBy(&frame.Session{Profile: frame.Full, Version: o.Version})
@@ -194,6 +194,8 @@ func (m *bitMask) fill(from, to int) {
 
 func (o Original) markTag(m *bitMask) {
 	if o.Profile.IsStandard() {
+		payloadAt := frame.PlainHeaderLen(o.Frame)
+		m.fill(payloadAt, payloadAt+o.Profile.PayloadTagLen())
 		m.fill(len(o.Frame)-micBytes, len(o.Frame))
 	} else {
 		*m = fieldsOf(o.layout()).tag
@@ -202,7 +204,7 @@ func (o Original) markTag(m *bitMask) {
 
 func (o Original) markCipher(m *bitMask) {
 	if o.Profile.IsStandard() {
-		m.fill(frame.PlainHeaderLen(o.Frame), len(o.Frame)-micBytes)
+		m.fill(frame.PlainHeaderLen(o.Frame)+o.Profile.PayloadTagLen(), len(o.Frame)-micBytes)
 		return
 	}
 	l := o.layout()

@@ -33,7 +33,7 @@ func (c *Copy) forTrellis() trellis.Copy {
 // usualOf returns the usual header of a finding's meter for readings of its length, if that has come with the copy.
 func (c *Copy) usualOf(f *record.Finding) *frame.Header {
 	for _, s := range c.senders() {
-		if s.Session == f.Session && frame.PlainHeaderLen(f.Frame)+s.Layout.ReadingLen()+record.MICBytes == len(f.Frame) {
+		if s.Session == f.Session && frame.PlainHeaderLen(f.Frame)+s.Layout.Profile().PayloadTagLen()+s.Layout.ReadingLen()+record.MICBytes == len(f.Frame) {
 			return &s.Usual
 		}
 	}
@@ -89,6 +89,12 @@ func (w *Worker) searchPlain() {
 	}
 	w.senderKnown = who.Certain
 	early := w.lane != plainLane
+	if who.Match.Provable {
+		// Without a prediction the tag shows little of the damage, and a received CRC may show more.
+		if w.searchConformant(who); who.Match.Model != nil {
+			return
+		}
+	}
 	if early && (!who.Certain || !who.Listens || w.Wait() > patience) || !who.Promising && (early || w.cfg.Level() >= admit.Defer) {
 		return
 	}

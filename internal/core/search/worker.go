@@ -255,7 +255,7 @@ func (w *Worker) propose(layout *frame.Layout, candidates []repair.Candidate) (l
 
 // begin starts a request with the voters' reports, and no candidates.
 func (w *Worker) begin(layout *frame.Layout) {
-	w.request.Expected, w.request.ExpectedNext, w.request.Early, w.reports = nil, 0, false, w.reports[:0]
+	w.request.Expected, w.request.ExpectedNext, w.request.Early, w.request.Listing, w.reports = nil, 0, false, nil, w.reports[:0]
 	now, waits, epochs := w.now(), w.request.WaitedS[:0], w.request.Epochs[:0]
 	for _, c := range w.voters {
 		w.reports = c.Report.AppendAs(w.reports, w.cfg.Format, layout)

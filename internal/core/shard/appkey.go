@@ -114,15 +114,15 @@ func staysEncrypted(keys *frame.Session, u *frame.Uplink) bool {
 
 // decrypt returns the uplink in d.phy, with its payload in d.payload unless it staysEncrypted. From the third
 // level on, it also returns the fingerprint that the reading's record must have.
-func (d *delivery) decrypt(keys *frame.Session, fcnt uint32) (u frame.Uplink, fingerprint []byte) {
+func (d *delivery) decrypt(keys *frame.Session, fcnt uint32, p frame.Profile) (u frame.Uplink, fingerprint []byte) {
 	u, _ = frame.SplitPHYPayload(d.phy, fcnt) // it has been verified
 	if staysEncrypted(keys, &u) {
 		d.fingerprint = frame.Fingerprint{}
 		return u, d.fingerprint[:]
 	}
 	port := u.Header.Port
-	d.stream = *keys.KeyStream(port)
-	d.payload = append(d.payload[:0], u.Payload...)
+	d.stream = *keys.KeyStream(port).ForReadings(p)
+	d.payload = append(d.payload[:0], u.Payload[p.PayloadTagLen():]...)
 	d.stream.XOR(d.payload, fcnt)
 	u.Payload = d.payload
 	d.fingerprint = frame.Fingerprint{}
@@ -189,6 +189,9 @@ func (keys AppKeys) Correct(readings []*api.Reading) *api.Corrections {
 		}
 		stream, payload := (&frame.Session{Addr: frame.DevAddr(r.DevAddr), AppSKey: key}).KeyStream(uint8(r.GetFport())), bytes.Clone(r.Ciphertext())
 		stream.XOR(payload, r.Fcnt)
+		if r.Profile == api.Profile_PROFILE_CONFORMANT {
+			payload = payload[min(frame.PayloadTagLen, len(payload)):]
+		}
 		if fingerprint := stream.Fingerprint(); !bytes.Equal(payload, r.Payload) {
 			r.Payload, r.AppSKeyFingerprint, r.ExpectedPayload, r.Correction, r.NoAppSKey = payload, fingerprint[:], nil, true, false
 			found.Readings = append(found.Readings, r)

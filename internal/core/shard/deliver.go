@@ -112,7 +112,7 @@ func (d *delivery) deliver(o *offer) (record.Finding, counters.Receipt) {
 	}
 	fcnt, keys, lead := o.Frame.FCnt, d.keysFor(o, m), int32(o.Frame.FCnt-m.Next())
 	d.phy = o.layout.AppendPHYPayload(d.phy[:0], o.data, &keys, fcnt)
-	o.PHY, o.profile = d.phy, o.layout.SentBy(&keys).Profile()
+	o.PHY, o.profile = d.phy, d.sessions.Ways().ProfileOf(m, o.layout.SentBy(&keys), o.data)
 	f := record.Finding{EUI: m.EUI(), Session: m.ID(), FCnt: fcnt, Frame: o.data}
 	receipt, reason := d.take(o, m)
 	if f.Reason = reason; receipt.First() {
@@ -189,7 +189,7 @@ func (d *delivery) appendReading(o *offer, m record.Session, keys *frame.Session
 	if m.Is(record.Superseded) && fcnt+1 == m.Next() && !o.Kept {
 		d.sessions.NoteUse(o.Session)
 	}
-	uplink, fingerprint := d.decrypt(keys, fcnt)
+	uplink, fingerprint := d.decrypt(keys, fcnt, profile)
 	if m.Unproved() != 0 && !profile.IsStandard() && (profile != frame.Full || keys.Form != frame.Explicit) {
 		sessions.Prove(d.sessions, o.Session, len(uplink.Payload), o.Usual)
 	}
@@ -197,7 +197,7 @@ func (d *delivery) appendReading(o *offer, m record.Session, keys *frame.Session
 	if !encrypted {
 		d.watchPayload(m, &uplink)
 	}
-	air := stats.AirtimeOf(o.layout, len(d.phy), o.reports)
+	air := stats.AirtimeOf(o.layout, len(d.phy), profile.PayloadTagLen(), o.reports)
 	d.totals.CountReading(air, o.Rebuilt)
 	if !encrypted {
 		stream := &d.stream

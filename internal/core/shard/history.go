@@ -90,7 +90,9 @@ func (d memory) teach(kind history.Kind, m record.Session, fcnt uint32, l *Lesso
 	if l.Keys == nil {
 		const anyAppPort = 1
 		d.teaching.keys = *(&frame.Session{Addr: m.Addr(), AppSKey: m.AppSKey()}).KeyStream(anyAppPort)
-		l.Keys = &d.teaching.keys
+		if l.Keys = &d.teaching.keys; record.SendsPayloadTags(m) {
+			l.Keys.ForReadings(frame.Conformant)
+		}
 	}
 	d.teaching.learner.Learn(l)
 }

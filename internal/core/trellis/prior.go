@@ -108,7 +108,7 @@ func (s *Solver) expect(who *suspect, lore *Lore) {
 		s.predict(who)
 		for i := range s.prediction.Bytes {
 			b, pad := &s.prediction.Bytes[i], s.pad[i]
-			p := at(foptsAt+fopts+1+i, 256*b.Floor())
+			p := at(s.size-micLen-len(s.pad)+i, 256*b.Floor())
 			b.AboveFloor(func(v byte, chance float32) { p.add(v^pad, chance) })
 		}
 	} else { // the two bytes are taken apart, which allows a few more counters where the low one wraps
@@ -143,7 +143,7 @@ func (s *Solver) expect(who *suspect, lore *Lore) {
 func (s *Solver) predict(who *suspect) {
 	n := who.Layout.ReadingLen()
 	s.pad = append(s.pad[:0], make([]byte, n)...)
-	(&frame.Session{Addr: who.Addr, AppSKey: who.AppKey}).KeyStream(1).XOR(s.pad, who.fcnt)
+	(&frame.Session{Addr: who.Addr, AppSKey: who.AppKey}).KeyStream(1).ForReadings(who.Layout.Profile()).XOR(s.pad, who.fcnt)
 	var space [frame.MaxReadingLen]byte
 	for i, v := range Cipher(s.copies[0].Frame, n) {
 		space[i] = v ^ s.pad[i]

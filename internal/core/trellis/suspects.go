@@ -12,7 +12,7 @@ import (
 )
 
 // A suspect is a meter that may have sent the copies. With a model, it sent
-// a predictable reading under one counter. Without, it sent any bytes under any.
+// a predictable reading under one counter. Without, it sent any bytes under any, of which fcnt is the likeliest.
 type suspect struct {
 	*infer.Sender
 	model *history.Model
@@ -48,7 +48,7 @@ func chanceOfGap(gap int) float32 {
 
 // foptsLen returns how long the FOpts are if a frame of some size has the sender's reading, or -1 if it cannot.
 func foptsLen(s *infer.Sender, size int) int {
-	if Fits(size, s.Layout.ReadingLen()) {
+	if Fits(size, s.Layout.Profile().PayloadTagLen()+s.Layout.ReadingLen()) {
 		return size - s.Layout.Size()
 	}
 	return -1
@@ -118,6 +118,8 @@ type Identity struct {
 	// Promising says that history or a second copy can show where the damage is.
 	Promising bool
 	Listens   bool // it seems to wait for an answer
+	// Match has it with its likeliest counter, if a frame of this size can have its reading.
+	Match infer.Match
 }
 
 // Identify chooses the likeliest senders of some copies of one size, for Candidates.
@@ -145,7 +147,25 @@ func (s *Solver) Identify(copies []Copy, senders []infer.Sender) Identity {
 	}
 	first := s.copies[0].Frame[0]
 	listens := first == confirmedUp || first != unconfirmedUp && s.suspects[0].Usual.Confirmed
-	return Identity{Certain: predicted || s.suspects[0].fit >= wholeHeader, Promising: s.suspects[0].model != nil || len(s.copies) > 1, Listens: listens}
+	who := &s.suspects[0]
+	identity := Identity{Certain: predicted || who.fit >= wholeHeader, Promising: who.model != nil || len(s.copies) > 1, Listens: listens}
+	if foptsLen(who.Sender, s.size) >= 0 {
+		identity.Match = infer.Match{Sender: *who.Sender, FCnt: who.fcnt}
+		if who.Model != nil { // even if the copies are nothing like it, since a collision can take a whole reading
+			identity.Match.Trace = who.Nearest(who.fcnt)
+			identity.Match.Model = who.Model.At(identity.Match.Trace, who.fcnt)
+		}
+	}
+	return identity
+}
+
+// Header returns what the Match of the last Identify would have sent before its payload, with zeros for the flags and FOpts. It is valid until the next call.
+func (s *Solver) Header() []byte {
+	who, le := &s.suspects[0], binary.LittleEndian
+	fopts := foptsLen(who.Sender, s.size)
+	s.path = append(le.AppendUint32(append(s.path[:0], unconfirmedUp), uint32(who.Addr)), byte(fopts))
+	s.path = append(append(le.AppendUint16(s.path, uint16(who.fcnt)), make([]byte, fopts)...), who.Usual.Port)
+	return s.path
 }
 
 // suspectByHistory tries the counters that the copies show and the meter's next, or if wide the others
@@ -155,7 +175,7 @@ func (s *Solver) suspectByHistory(sender *infer.Sender, wide bool) (certain bool
 		return false
 	}
 	var space [mostCopies][]byte
-	ciphers, stream := space[:0], (&frame.Session{Addr: sender.Addr, AppSKey: sender.AppKey}).KeyStream(1)
+	ciphers, stream := space[:0], (&frame.Session{Addr: sender.Addr, AppSKey: sender.AppKey}).KeyStream(1).ForReadings(sender.Layout.Profile())
 	for _, c := range s.copies {
 		ciphers = append(ciphers, Cipher(c.Frame, sender.Layout.ReadingLen()))
 	}
@@ -195,13 +215,15 @@ func (s *Solver) suspectByHeader(sender *infer.Sender, all []infer.Sender) {
 			return
 		}
 	}
-	who := suspect{Sender: sender, share: 1, fit: s.headerFit(sender.Addr, sender.Next)}
+	who := suspect{Sender: sender, fcnt: sender.Next, share: 1, fit: s.headerFit(sender.Addr, sender.Next)}
 	if slices.ContainsFunc(s.suspects, func(o suspect) bool { return o.model == nil && o.Session == who.Session && o.Addr == who.Addr }) {
 		return
 	}
 	for _, c := range s.copies {
 		shown := shownCounter(c.Frame, sender.Next)
-		who.fit = max(who.fit, s.headerFit(sender.Addr, shown)+math.Log2(float64(chanceOfGap(int(int32(shown-sender.Next))))))
+		if fit := s.headerFit(sender.Addr, shown) + math.Log2(float64(chanceOfGap(int(int32(shown-sender.Next))))); fit > who.fit {
+			who.fit, who.fcnt = fit, shown
+		}
 	}
 	if sender.Model != nil && foptsLen(sender, s.size) >= 0 {
 		who.share, who.fit = unpredicted, who.fit+math.Log2(unpredicted)

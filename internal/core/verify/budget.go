@@ -62,6 +62,7 @@ type Budget struct {
 	plain   plainBuckets
 	surplus surplus
 	refuted refuted
+	purse   purse
 	totals  Totals
 	// part is how much of the opening balances the shard is due. It never rises, and the reserves shrink with it.
 	// The buckets' capacities do not, since only income fills them further.

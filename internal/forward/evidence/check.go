@@ -11,7 +11,10 @@ import (
 )
 
 // Keys are a session's. With frame.Withheld for an AppSKey, only a reading that was not decrypted can be checked.
-type Keys struct{ NwkSKey, AppSKey frame.Key }
+type Keys struct {
+	NwkSKey, AppSKey frame.Key
+	TagKey           *frame.TagKey // of a conformant meter, or nil
+}
 
 // Check verifies a recovered reading's tag again, and that its frame says what the reading does. It returns the tag's length in bits.
 //
@@ -41,7 +44,11 @@ func Check(r *api.Reading, keys Keys) (tagBits int, _ error) {
 					sent, _ := frame.SplitPHYPayload(layout.AppendPHYPayload(nil, r.RebuiltFrame, &s, r.Fcnt), r.Fcnt)
 					return layout.TagBits(), agree(r, r.Ciphertext(), sent)
 				}
-				return layout.TagBits(), agree(r, r.Payload, layout.Decrypt(nil, r.RebuiltFrame, &s, r.Fcnt))
+				err := agree(r, r.Payload, layout.Decrypt(nil, r.RebuiltFrame, &s, r.Fcnt))
+				if err == nil && s.Profile == frame.Conformant {
+					return heardBits(r, &s, keys.TagKey)
+				}
+				return layout.TagBits(), err
 			}
 		}
 	}

@@ -93,3 +93,29 @@ func FuzzCheck(f *testing.F) {
 		}
 	})
 }
+
+func TestAConformantFrameIsProvedByItsCopies(t *testing.T) {
+	s, key := frame.Session{Addr: 7, NwkSKey: frame.Key{1}, AppSKey: frame.Key{2}, Usual: frame.Header{Port: 3}}, &frame.TagKey{Key: frame.Key{3}}
+	row := func(reading, heard []byte) *api.Reading {
+		phy, _ := frame.AppendPHYPayload(nil, &s, frame.Uplink{Header: s.Usual, Payload: key.AppendPayload(nil, s.Usual, reading)})
+		if heard == nil { // a collision has taken its end
+			heard = append(phy[:20:20], "xxxxxxxxxxxxx"...)
+		}
+		return &api.Reading{
+			DevAddr: 7, Fport: new(uint32(3)), Payload: reading, Profile: api.Profile_PROFILE_CONFORMANT, RebuiltFrame: phy, PhyPayload: phy,
+			Session: record.SessionID(&api.Meter{DevAddr: 7, NwkSKey: s.NwkSKey[:]}), Receptions: []*api.Reception{{Report: &api.Report{Frame: heard, DataRate: 7}}},
+		}
+	}
+	sent := row([]byte("twelve bytes"), nil)
+	if bits, err := Check(sent, Keys{s.NwkSKey, s.AppSKey, key}); err != nil || bits < 52 {
+		t.Errorf("%d bits: %v", bits, err)
+	}
+	for name, c := range map[string]struct {
+		r   *api.Reading
+		key *frame.TagKey
+	}{"no tag key": {sent, nil}, "another tag key": {sent, new(frame.TagKey)}, "another reading": {row([]byte("twelve bites"), sent.Receptions[0].Report.Frame), key}} {
+		if _, err := Check(c.r, Keys{s.NwkSKey, s.AppSKey, c.key}); err == nil {
+			t.Errorf("it passes with %s", name)
+		}
+	}
+}

@@ -255,7 +255,7 @@ func (w *worker) encode(t *sim.Transmission) {
 		s := w.fleet.Session(t.Meter)
 		w.payload = w.fleet.AppendPayload(w.payload[:0], t)
 		// A log has only valid uplinks.
-		w.phy, _ = frame.AppendPHYPayload(w.phy[:0], &s, t.Uplink(&s, w.payload))
+		w.phy, _ = frame.AppendPHYPayload(w.phy[:0], &s, w.fleet.Uplink(t, &s, w.payload))
 		origin = w.outlet.Sent(audit.Transmission{
 			DevEUI: uint64(w.fleet.EUI(t.Meter)), FCnt: t.FCnt, Payload: w.payload, Frame: w.sent, PHYPayload: w.phy,
 		})

@@ -82,13 +82,28 @@ func (f Fleet) OnAirSize(t *Transmission) int {
 
 func (f Fleet) onAir(t *Transmission) (frame.Profile, int) {
 	format, s := f.FormatOf(t), frame.Session{Profile: f.Profile}
-	return format.OnAir(&s, t.Uplink(&s, anyReading[:format.ReadingLen()]))
+	return format.OnAir(&s, t.uplink(&s, anyPayload[:f.Profile.PayloadTagLen()+format.ReadingLen()]))
 }
 
-var anyReading [frame.MaxReadingLen]byte
+var anyPayload [frame.MaxSize]byte
 
-// Uplink is what a session sends for a log line that has some payload.
-func (t *Transmission) Uplink(s *frame.Session, payload []byte) frame.Uplink {
+// Key returns the one from which its meters' tag keys derive.
+func (f Fleet) Key() *frame.FleetKey {
+	key := new(frame.FleetKey)
+	streamKeys.fill(key.Key[:], f.Seed, MaxMeters)
+	return key
+}
+
+// Uplink is what a meter's application hands to its stack, for a log line that has some reading.
+func (f Fleet) Uplink(t *Transmission, s *frame.Session, reading []byte) frame.Uplink {
+	if f.Profile == frame.Conformant {
+		key := f.Key().TagKey(f.EUI(t.Meter))
+		return t.uplink(s, key.AppendPayload(nil, s.Usual, reading))
+	}
+	return t.uplink(s, reading)
+}
+
+func (t *Transmission) uplink(s *frame.Session, payload []byte) frame.Uplink {
 	return frame.Uplink{FCnt: t.FCnt, Header: s.Usual, Payload: payload, FOpts: t.FOpts, ADRACKReq: t.ADRACKReq, SF: t.SF}
 }
 
@@ -211,15 +226,16 @@ func (f Fleet) AppendFrame(dst []byte, t *Transmission) []byte {
 			line ^= uint64(t.Copies[0].Station) << 40
 		}
 		layout := f.LayoutOf(t)
-		dst = streamNoise.append(dst, layout.Size(), f.Seed, line)
+		size := layout.Size() + f.Profile.PayloadTagLen()
+		dst = streamNoise.append(dst, size, f.Seed, line)
 		if f.narrowing > 1 {
-			f.narrowNoise(layout, dst[len(dst)-layout.Size():])
+			f.narrowNoise(layout, dst[len(dst)-size:])
 		}
 		return dst
 	}
 	var reading [frame.MaxReadingLen]byte
 	s := f.Session(t.Meter)
-	dst, _, err := f.FormatOf(t).Encode(dst, &s, t.Uplink(&s, f.AppendPayload(reading[:0], t)))
+	dst, _, err := f.FormatOf(t).Encode(dst, &s, f.Uplink(t, &s, f.AppendPayload(reading[:0], t)))
 	if err != nil {
 		panic(err) // a log has only uplinks that fit a frame
 	}

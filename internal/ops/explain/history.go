@@ -15,7 +15,7 @@ func creditHistory(origins string, r *api.Reading) string {
 	if format == nil || len(r.ExpectedPayload) != len(r.Payload) || !profile.Valid() {
 		return origins
 	}
-	byteOf := func(bit int) int { return frame.PlainHeaderLen(r.RebuiltFrame) + bit/8 }
+	byteOf := func(bit int) int { return frame.PlainHeaderLen(r.RebuiltFrame) + profile.PayloadTagLen() + bit/8 }
 	if layout := format.Sized(profile, len(r.RebuiltFrame)); layout != nil {
 		layout = layout.InVersion(frame.VersionSent(profile, r.RebuiltFrame, r.PhyPayload))
 		byteOf = func(bit int) int { return layout.ReadingBit(bit) / 8 }

@@ -253,6 +253,8 @@ func (p Packet) delivery() string {
 func (p Packet) proofs() (solvedFrom, tag string) {
 	if p.Profile == ProfileName(api.Profile_PROFILE_PLAIN) {
 		return "the header, the CRC or likely damage", "32-bit MIC"
+	} else if p.Profile == ProfileName(api.Profile_PROFILE_CONFORMANT) {
+		return "the header, the keys or likely damage", "payload's tag or the MIC"
 	}
 	return "the checks", "tag"
 }

@@ -128,7 +128,7 @@ func parseYesNo(text string) (bool, error) {
 func ParseProfile(text string) (api.Profile, error) {
 	p, err := frame.ParseProfile(text)
 	if err != nil {
-		return 0, errors.New("is not plain, full, lean, spread or strong")
+		return 0, errors.New("is not plain, conformant, full, lean, spread or strong")
 	}
 	return api.Profile_PROFILE_PLAIN + api.Profile(p), nil
 }

@@ -38,7 +38,7 @@ type List struct {
 	// Pending counts those with a pending session, NoCounter those whose counter is unknown, and NoAppSKey those that lack that key.
 	Pending, NoCounter, NoAppSKey int
 	// ByProfile counts them by api.Profile.
-	ByProfile [api.Profile_PROFILE_FULL + 1]int
+	ByProfile [api.Profile_PROFILE_CONFORMANT + 1]int
 	// Lengths are the reading lengths that the rows name, in order.
 	Lengths []uint32
 	// Kerlink says that the list was read as an export of Kerlink's Wanesy.

@@ -57,7 +57,7 @@ func TestColumnsOutrankDefaults(t *testing.T) {
 	meters, _, list := read("dev_eui,dev_addr,nwk_s_key,app_s_key,profile,fport,confirmed,adr\n"+
 		"0004A30B001C0530,00123456,"+keys+",Strong,7,no,TRUE\n0004A30B001C0531,00123457,"+keys+",,,,\n",
 		Defaults{Profile: api.Profile_PROFILE_LEAN, FPort: 2, Confirmed: true})
-	if len(meters) != 2 || !strings.HasSuffix(meters[0], " 0 3 7 false true") || !strings.HasSuffix(meters[1], " 0 2 2 true false") || list.ByProfile != [6]int{0, 0, 1, 1} || list.NoCounter != 2 {
+	if len(meters) != 2 || !strings.HasSuffix(meters[0], " 0 3 7 false true") || !strings.HasSuffix(meters[1], " 0 2 2 true false") || list.ByProfile != [len(list.ByProfile)]int{0, 0, 1, 1} || list.NoCounter != 2 {
 		t.Errorf("%v, %+v", meters, list)
 	}
 }

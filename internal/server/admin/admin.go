@@ -27,6 +27,8 @@ type Node struct {
 	Format  *frame.Format
 	Process loop.Process
 	Logger  *slog.Logger
+	// HasFleetKey says that the node can check the tags of conformant meters.
+	HasFleetKey bool
 
 	Layout     *layout.Layout
 	Mesh       *mesh.Mesh

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -89,6 +90,36 @@ func (s Service) checkFormats(meters []*api.Meter) error {
 		if m.GetReadingBytes() == 0 && slices.ContainsFunc(m.GetOtherFormats(), hidden) {
 			return status.Errorf(codes.InvalidArgument, "meter %s: another format has the cluster's own length, %d bytes, so reading_bytes must give the usual one another",
 				frame.EUI64(m.DevEui), s.Format.ReadingLen())
+		}
+		if m.GetProfile() == api.Profile_PROFILE_CONFORMANT {
+			if err := s.checkConformant(m); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkConformant keeps a payload's length and port enough to tell whether it has a tag.
+func (s Service) checkConformant(m *api.Meter) error {
+	refusal := func(code codes.Code, why string) error {
+		return status.Errorf(code, "meter %s: %s", frame.EUI64(m.DevEui), why)
+	}
+	if !s.HasFleetKey {
+		return refusal(codes.FailedPrecondition, "the profile conformant needs every node to be started with --fleet-key")
+	}
+	formats := append(make([]*api.UplinkFormat, 0, 4), m.OtherFormats...)
+	if !m.KeepFport {
+		formats = append(formats, &api.UplinkFormat{ReadingBytes: cmp.Or(m.ReadingBytes, uint32(s.Format.ReadingLen())), Fport: m.Fport})
+	}
+	for _, f := range formats {
+		if frame.UsesNwkSKey(uint8(f.GetFport())) {
+			return refusal(codes.InvalidArgument, "a conformant meter's readings cannot be on fport 0 or 226")
+		}
+		if slices.ContainsFunc(formats, func(o *api.UplinkFormat) bool {
+			return o.GetFport() == f.GetFport() && o.GetReadingBytes() == f.GetReadingBytes()+frame.PayloadTagLen
+		}) {
+			return refusal(codes.InvalidArgument, "two of its formats have one port and differ by 8 bytes, so one with its tag would look like the other without")
 		}
 	}
 	return nil

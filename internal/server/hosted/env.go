@@ -47,6 +47,7 @@ type Config struct {
 	Limits                    shard.Limits
 	Inspect                   func(Inspection)
 	Exit                      func(why error)
+	FleetKey                  *frame.FleetKey
 
 	Keys    *seal.Keyring
 	FS      vfs.FS

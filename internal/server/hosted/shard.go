@@ -175,7 +175,7 @@ func (s *Shard) Lead() {
 	leading := shard.NewLeader(s.state, min(s.appliedAt, s.Replica.GrewAt()), now, leader.Settings{
 		Budget: s.budget, MaxHeld: env.maxHeld(), RecentBytes: int(float64(cmp.Or(env.RecentBytes, recentBytes)) * part),
 		SparseBelow: uint64(sparseMeters * part), Noise: env.Pool.NoiseTest(), Earshot: env.Pool.Earshot(),
-		Models: env.Historian.Models, Pace: env.Pool.Pace, LookUp: env.Pool.LookUps(s.number), Sweeping: env.Sweeping, UnixMs: func() int64 { return env.Process.Wall().UnixMilli() },
+		Models: env.Historian.Models, FleetKey: env.FleetKey, Pace: env.Pool.Pace, LookUp: env.Pool.LookUps(s.number), Sweeping: env.Sweeping, UnixMs: func() int64 { return env.Process.Wall().UnixMilli() },
 		SecondLatestMs: env.Router.SecondLatestUnixMs, RunningSince: cmp.Or(s.runningSince, now),
 		AgreedMs: env.Router.AgreedUnixMs, LatestEpoch: env.epoch.latest, Hampered: func() bool { return env.Router.Hampered() || env.Pool.MissedStrays() },
 		KeepSettings: leader.KeepSettings{

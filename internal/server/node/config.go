@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/fitness"
 	"fernmoor.example/reweave/internal/core/shard"
@@ -28,6 +29,7 @@ type Settings struct {
 	DeadAfter    time.Duration
 	KeepVote     time.Duration // 0 for as long as marks last
 	Pulse        time.Duration
+	FleetKey     *frame.FleetKey // or nil
 	// Exit ends the process at once, when a shard cannot read an entry. An orderly stop could save or serve a half-applied one. If it is nil, the node panics.
 	Exit func(why error)
 }

@@ -113,7 +113,7 @@ func (n *Node) Open() (err error) {
 	n.replicas, err = hosted.Open(hosted.Config{
 		ID: n.ID, Dir: n.Dir, Format: n.format, FS: n.FS, Process: n.Process, Logger: n.Logger,
 		History: n.History, HistoryBytes: n.HistoryBytes, KeptBytes: n.KeptBytes, WaitingBytes: waitingBytes, FeedSegmentBlocks: n.FeedSegmentBlocks, RecentBytes: n.RecentBytes, Exit: n.Exit,
-		Sweeping: n.Sweeping, Limits: n.Limits, Inspect: n.Inspect,
+		Sweeping: n.Sweeping, Limits: n.Limits, Inspect: n.Inspect, FleetKey: n.FleetKey,
 		Layout: n.layout, Router: n.router, Peers: others, Pool: n.searcher.Pool(), Arrivals: n.searcher.Arrivals(), Historian: models, Metrics: n.metrics,
 		Applied: n.feeds.Applied, Spare: n.spare, Strained: func() bool { return n.intake.Decision().ShortOfCPU }, Keys: keys,
 	}, replica.Config{
@@ -153,7 +153,7 @@ func (n *Node) Open() (err error) {
 	n.admin = &admin.Node{
 		ID: n.ID, Format: n.format, Process: n.Process, Logger: n.Logger,
 		Layout: n.layout, Mesh: n.mesh, Router: n.router, Peers: others, Intake: n.intake, Historian: models, Replicas: n.replicas, SecondPass: again,
-		Days: daybook.In(n.FS, n.Dir), Memory: n.Memory,
+		Days: daybook.In(n.FS, n.Dir), Memory: n.Memory, HasFleetKey: n.FleetKey != nil,
 		Assessment: n.watcher.Assessment, PlacementAlerts: func() []string { return slices.Concat(placer.Alerts(), splitter.Alerts(), dropper.Alerts()) }, Describe: n.Network.Describe,
 		ReadersMissingSplits: n.feeds.ReadersMissingSplits, Forwarders: n.feeds.Forwarders, SpareMemory: n.spareMemory, MostReplicas: n.mostReplicas,
 	}

@@ -89,6 +89,8 @@ type Settings struct {
 	Noise func(record.Report, *frame.Layout) bool
 	// Models predict readings. Without them, no SearchRequest has Senders.
 	Models *history.Models
+	// FleetKey, if it is set, proves conformant frames by their tags. Without it they are repaired as plain ones are.
+	FleetKey *frame.FleetKey
 	// Earshot, if it is set, learns which stations hear the same meters, and weighs those at a copy's address.
 	Earshot *earshot.Map
 	// IgnoreDrift has it take no hint from other meters' counters. It is for tests that need each address to be

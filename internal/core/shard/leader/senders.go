@@ -96,11 +96,15 @@ func (s *searches) appendPlainSenders(senders []infer.Sender, addr frame.NwkAddr
 		if !m.Usable() || first >= most {
 			continue
 		}
-		add := func(readingLen int, usual frame.Header) {
-			one := infer.Sender{Layout: frame.FormatOf(readingLen).Layout(frame.Plain), Session: m.ID(), Addr: m.Addr(), Next: m.Next(), Usual: usual}
-			fits := trellis.Fits(size, readingLen)
+		add := func(p frame.Profile, readingLen int, usual frame.Header) {
+			one := infer.Sender{Layout: frame.FormatOf(readingLen).Layout(p), Session: m.ID(), Addr: m.Addr(), Next: m.Next(), Usual: usual}
+			fits := trellis.Fits(size, p.PayloadTagLen()+readingLen)
+			one.Provable = fits && p == frame.Conformant && s.provesPayloadTags(m)
 			if fits && s.Models != nil {
 				one.Trace, one.Model = s.historyOf(r, m, readingLen)
+			}
+			if one.Provable {
+				one.AppKey = m.AppSKey()
 			}
 			if one.Model != nil {
 				one.AppKey, one.Elsewhere = m.AppSKey(), s.elsewhere(scope, m, len(one.Trace), true)
@@ -114,11 +118,16 @@ func (s *searches) appendPlainSenders(senders []infer.Sender, addr frame.NwkAddr
 			if _, registered := ways.HeaderFor(m, readingLen); !registered {
 				usual := m.Usual().Header()
 				usual.Port = trellis.UnknownPort
-				add(readingLen, usual)
+				add(frame.Plain, readingLen, usual)
 			}
 		}
 		for readingLen, usual := range ways.Formats(m) {
-			add(readingLen, usual.Header())
+			if m.Profile() == frame.Conformant {
+				add(frame.Conformant, readingLen, usual.Header())
+			}
+			if !record.SendsPayloadTags(m) || !trellis.Fits(size, frame.PayloadTagLen+readingLen) {
+				add(frame.Plain, readingLen, usual.Header())
+			}
 		}
 	}
 	return senders

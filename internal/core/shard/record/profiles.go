@@ -99,7 +99,7 @@ func (s Session) Keys(u Usual) frame.Session {
 }
 
 // HasLeanCode reports whether only the tag tells a profile's frames from lean ones.
-func HasLeanCode(p frame.Profile) bool { return p != frame.Plain && p != frame.Strong }
+func HasLeanCode(p frame.Profile) bool { return !p.IsStandard() && p != frame.Strong }
 
 // In a session's row, the flags of the usual header share their byte with what it has been heard to send:
 //
@@ -111,6 +111,7 @@ const (
 	PlainRun = 7
 	// A session that is expected to send version 3 has one of these in place of full, or of 0.
 	heardEarly, expectedEarly = 5, 6
+	heardConformant           = 7
 )
 
 func heardOf(s Session) (_ frame.Profile, early bool) {
@@ -119,8 +120,10 @@ func heardOf(s Session) (_ frame.Profile, early bool) {
 		return frame.Full, true
 	case expectedEarly:
 		return frame.Plain, true
+	case heardConformant:
+		return frame.Conformant, false
 	default:
-		return min(frame.Profile(code), frame.Full), false
+		return frame.Profile(code), false
 	}
 }
 
@@ -130,6 +133,8 @@ func setHeard(s Session, p frame.Profile, early bool) {
 		code = heardEarly
 	} else if early && p == frame.Plain {
 		code = expectedEarly
+	} else if p == frame.Conformant {
+		code = heardConformant
 	}
 	s[UsualAt] = s[UsualAt]&^(7<<heardShift) | code<<heardShift
 }
@@ -149,10 +154,16 @@ func (s Session) Sending() frame.Profile {
 	return cmp.Or(heard, s.Profile())
 }
 
-// SendsOnlyPlain reports whether a meter is registered as plain, or still or again has such firmware.
+// SendsOnlyPlain reports whether a meter is registered with standard frames, or still or again has such firmware.
 func (s Session) SendsOnlyPlain() bool {
 	heard, known := s.HeardIn()
-	return s.Profile() == frame.Plain || known && heard == frame.Plain
+	return s.Profile().IsStandard() || known && heard.IsStandard()
+}
+
+// SendsPayloadTags reports whether a meter is registered as conformant, and has not been heard to send otherwise.
+func SendsPayloadTags(s Session) bool {
+	heard, known := s.HeardIn()
+	return s.Profile() == frame.Conformant && (!known || heard == frame.Conformant)
 }
 
 // NoteProfile takes that of a meter's newest reading.

@@ -45,6 +45,20 @@ func (s Ways) HeaderFor(m record.Session, readingLen int) (record.Usual, bool) {
 	return record.Usual{}, false
 }
 
+// ProfileOf returns the profile in which a session has sent a verified frame of some layout. Only its registration
+// tells a conformant frame from a plain one: the payload has a registered port, and is a tag longer than that format's reading.
+// Replicas have no tag key, and all must give the same reading.
+func (s Ways) ProfileOf(m record.Session, sent *frame.Layout, data []byte) frame.Profile {
+	if m.Profile() != frame.Conformant || !sent.IsStandard() {
+		return sent.Profile()
+	}
+	u, _ := frame.SplitPHYPayload(data, 0)
+	if usual, ok := s.HeaderFor(m, len(u.Payload)-frame.PayloadTagLen); ok && usual.Header().Port == u.Header.Port {
+		return frame.Conformant
+	}
+	return frame.Plain
+}
+
 // Append appends the ways in which a session may have sent a frame of some layout, likeliest first.
 func (s Ways) Append(ways []Way, m record.Session, layout *frame.Layout) []Way {
 	if layout.IsStandard() {

@@ -26,14 +26,16 @@ type Totals struct {
 // Airtime is that of one transmission, in µs.
 type Airtime struct{ spent, asPlain uint64 }
 
-// AirtimeOf measures a transmission whose standard frame has some size.
-func AirtimeOf(layout *frame.Layout, phyBytes int, heard record.Report) (air Airtime) {
+// AirtimeOf measures a transmission whose standard frame has some size, and would have been shorter by any tag in its payload.
+func AirtimeOf(layout *frame.Layout, phyBytes, tagBytes int, heard record.Report) (air Airtime) {
 	const radioCRC = 2
 	if sf := int(heard.SF()); sf >= 7 && sf <= 12 {
 		air.asPlain = uint64(frame.Airtime(phyBytes+radioCRC, sf).Microseconds())
 		air.spent = air.asPlain
 		if !layout.HasRadioCRC() {
 			air.spent = uint64(layout.Airtime(sf).Microseconds())
+		} else if tagBytes > 0 {
+			air.asPlain = uint64(frame.Airtime(phyBytes-tagBytes+radioCRC, sf).Microseconds())
 		}
 	}
 	return air

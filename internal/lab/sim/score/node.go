@@ -81,7 +81,7 @@ func newNode(ms *meters, pace float64, reports int, o observer) *node {
 		state.SetLearner(n.history)
 		state.SetArrivals(arrivals)
 		leader := shard.NewLeader(state, 0, 0, leader.Settings{
-			Budget: verify.NewBudget(0, pace/shards), MaxHeld: 1 << 16, RecentBytes: min(recentEach*reports, 96<<20) / shards * 2, Noise: noise, Pace: n.pool.Pace, LookUp: n.pool.LookUps(number), Earshot: n.pool.Earshot(), Models: n.history.models,
+			Budget: verify.NewBudget(0, pace/shards), MaxHeld: 1 << 16, RecentBytes: min(recentEach*reports, 96<<20) / shards * 2, Noise: noise, Pace: n.pool.Pace, LookUp: n.pool.LookUps(number), Earshot: n.pool.Earshot(), Models: n.history.models, FleetKey: ms.fleet.Key(),
 		})
 		leader.Raise(levels.Newest)
 		n.shards = append(n.shards, &replica{number, state, leader})

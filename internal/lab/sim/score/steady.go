@@ -77,7 +77,8 @@ func settle(fleet sim.Fleet, log []sim.Transmission, income float64, proceed fun
 			expected, charged = expected+totals.RepairExpected/micRisk, charged+totals.RepairMean/micRisk
 		}
 		cost := expected * max(1, (charged+fewCharges)/(expected+fewCharges))
-		if stopped {
+		if stopped || !slices.ContainsFunc(r.subjects, func(s subject) bool { return s.stake != stake{} }) { // then no price makes a difference
+			found.Income = income
 			return r, found
 		} else if cost <= budget || price == mostPrice {
 			best, found, high = r, Steady{income, price, share(expected, readings), share(charged, readings)}, price

@@ -1,0 +1,33 @@
+/* The conformant profile: one call puts a tag before a reading, and the result goes to the
+ * send call of any LoRaWAN stack or modem. It needs no session key and no frame counter.
+ *
+ * C99, with no heap, no global state and no tables. */
+#ifndef REWEAVE_TAG_H
+#define REWEAVE_TAG_H
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+#define REWEAVE_TAG_LEN 8
+
+/* Encrypts one block in place with AES-128 under the meter's tag key, and returns false if it could not. */
+typedef bool (*reweave_tag_aes)(void *context, uint8_t block[16]);
+
+/* Writes the tag and then the reading to payload, which needs room for reading_len + REWEAVE_TAG_LEN
+ * bytes and may overlap the reading. port and confirmed must be those that the stack is then given.
+ *
+ * It returns the payload's length, or 0 if AES failed, the reading is not 1 to 231 bytes, or the port is not
+ * 1 to 223. The payload is then untouched. */
+size_t reweave_tag_reading(uint8_t *payload, const uint8_t *reading, size_t reading_len,
+                           uint8_t port, bool confirmed, reweave_tag_aes aes, void *context);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif

@@ -1,0 +1,46 @@
+package infer
+
+import (
+	"slices"
+	"sync"
+
+	"fernmoor.example/reweave/frame"
+)
+
+const micLen = 4
+
+// standard is the code of conformant frames of one size, which has no equations.
+// Its addrAt has all bits of the header that the sender and counter fix.
+type standard struct {
+	code
+	singleBits *grid
+	symbols    [maxSF + 1]*grid
+}
+
+// standardCodes maps a size and a reading's length to a *standard, for the whole process.
+var standardCodes sync.Map
+
+func standardCode(size, readingLen int) *standard {
+	const typeBit, flagBits, foptsAt = 6, 5*8 + 4, 8
+	key := [2]int{size, readingLen}
+	if c, ok := standardCodes.Load(key); ok {
+		return c.(*standard)
+	}
+	c := &standard{code: code{layout: frame.FormatOf(readingLen).Layout(frame.Conformant), bits: 8 * size, words: (size + 7) / 8}, singleBits: runGrid(8*size, 1)}
+	for sf := minSF; sf <= maxSF; sf++ {
+		c.symbols[sf] = symbolGrid(c.bits, frame.BitsPerSymbol(sf), sf-minSF)
+	}
+	readingAt := size - micLen - readingLen
+	portAt := readingAt - frame.PayloadTagLen - 1
+	for at := range c.bits {
+		switch {
+		case at < typeBit, at >= 8 && at < flagBits, at >= flagBits+4 && at < 8*foptsAt, at/8 == portAt:
+			c.addrAt = append(c.addrAt, uint16(at))
+		case at/8 >= readingAt && at/8 < size-micLen:
+			c.readingAt = append(c.readingAt, uint16(at))
+		}
+	}
+	c.halves, c.units, c.chains = slices.Repeat([]float32{0.5}, c.bits), slices.Repeat([]float32{1}, c.bits), newChains(c.bits)
+	stored, _ := standardCodes.LoadOrStore(key, c)
+	return stored.(*standard)
+}
