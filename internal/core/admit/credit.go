@@ -16,6 +16,7 @@ import (
 
 // Credit is what one node may send to one shard. The zero value is that of a shard which has been prompt.
 type Credit[Station comparable] struct {
+	leader uint32
 	at     time.Duration
 	stored int     // since at
 	pace   float64 // reports a second
@@ -30,6 +31,13 @@ type Credit[Station comparable] struct {
 
 // Answered notes how many reports of a request the shard has stored.
 func (c *Credit[Station]) Answered(stored int) { c.stored, c.failing = c.stored+stored, stored == 0 }
+
+// LedBy takes the node that leads the shard, or 0. A new one has the benefit of the doubt, since the last may have left for being slow.
+func (c *Credit[Station]) LedBy(node uint32) {
+	if node != 0 && node != c.leader {
+		c.leader, c.strain, c.taken, c.refused = node, 0, nil, false
+	}
+}
 
 // Pulse takes the age of the oldest request that has no answer, and the number of live shards.
 func (c *Credit[Station]) Pulse(now, wait time.Duration, d *Decision, shards int) {
@@ -76,13 +84,20 @@ func (c *Credit[Station]) share(from Station, inFlight int) bool {
 const invitedCome = 2 * longestPulse
 
 // Room returns how many of the reports that were refused the node should invite back now. They may fill half of the
-// credit, so that live reports go first and none that is invited is refused. A shard that is failing gets one at a time.
-func (c *Credit[Station]) Room(inFlight int) int {
+// credit, or three quarters while they are live, so that none that is invited is refused. A shard that is failing gets one at a time.
+func (c *Credit[Station]) Room(inFlight int, live bool) int {
 	if c.failing {
 		return max(0, 1-inFlight-int(math.Round(c.invited)))
 	}
-	return max(0, c.limit/2-inFlight-int(c.invited))
+	part := c.limit / 2
+	if live {
+		part = c.limit * 3 / 4
+	}
+	return max(0, part-inFlight-int(c.invited))
 }
+
+// Stores reports whether the shard took the last reports that it was sent.
+func (c *Credit[Station]) Stores() bool { return !c.failing }
 
 // Invite notes that it has.
 func (c *Credit[Station]) Invite(reports int) { c.invited += float64(reports) }

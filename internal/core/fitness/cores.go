@@ -24,6 +24,9 @@ type coreMeter struct {
 // speedLasts evens out the steps of 10 ms in which a kernel tells of idle time.
 const speedLasts = 300 * time.Millisecond
 
+// lasting returns the speed, unless the last look belies it, as after a pause of the whole machine.
+func (m *coreMeter) lasting(s Supply) float64 { return max(m.speed, s.Cores*s.Clock) }
+
 // full reports whether the node has lately used nearly all that it was offered.
 func (m *coreMeter) full() bool { return m.unused < 0.2 }
 

@@ -48,14 +48,13 @@ const (
 	// A disk or a link is late while its wait is over timing.Late, and lateFactor times that of most peers.
 	lateFactor = 4
 	// A wait for a core shows no slow machine: in an overload the queue gathers at any node. So it is late
-	// only on a node with under equalFrom of its peers' speed. Each further fifth counts as much again.
+	// only on a node with under equalFrom of its peers' speed.
 	equalFrom = 0.8
 	// roomUnder is the wait for a core of a node that has time to spare.
 	roomUnder = timing.Late / lateFactor
 	// It gives up more for each stepAfter by which its late looks outweigh the others. No look
-	// counts for over a third of that, so one pause of any length moves nothing.
-	stepAfter   = time.Second
-	mostOfALook = stepAfter/3 + 1
+	// counts for over half of that, so one pause of any length moves nothing.
+	stepAfter = time.Second
 	// It takes a step back once it has looked well for leastProbation. Having shed the work may be why it does, so a
 	// step that makes it late again within provenAfter takes twice as long the next time.
 	leastProbation, mostProbation, provenAfter = 5 * time.Second, 160 * time.Second, time.Minute
@@ -76,7 +75,7 @@ type pace struct {
 
 // judge takes the wait at one look, its mean, and the node's speed as a part of its peers'.
 func (p *pace) judge(o *Observations, now, mean Wait, speed float64, started bool) {
-	elapsed := min(timing.Watch+o.Held, mostOfALook)
+	elapsed := min(timing.Watch+o.Held, stepAfter/3+1)
 	if p.onTrial = max(0, p.onTrial-elapsed); p.onTrial == 0 && p.Steps <= p.failedAt {
 		p.probation = 0
 	}
@@ -103,12 +102,12 @@ func (p *pace) judge(o *Observations, now, mean Wait, speed float64, started boo
 		p.well = max(0, p.well-leastProbation*elapsed/stepAfter)
 		counts := elapsed
 		if cause == api.Resource_RESOURCE_CPU {
-			counts = time.Duration(float64(elapsed) * (equalFrom - speed) / (1 - equalFrom))
+			counts = min(time.Duration(float64(elapsed)*evidenceOf(speed)), stepAfter/2)
 		}
 		if p.onTrial > 0 { // its speed is in no doubt
 			counts = max(counts, elapsed)
 		}
-		p.late += min(counts, mostOfALook)
+		p.late += counts
 		if p.late >= stepAfter && (cause == api.Resource_RESOURCE_CPU || p.stillLate(o, now)) {
 			p.stepDown(o, cause, mean.Longest(), speed, now.Disk >= timing.Queue)
 		}
@@ -127,6 +126,13 @@ func (p *pace) judge(o *Observations, now, mean Wait, speed float64, started boo
 	} else if p.well > 0 {
 		p.well = max(0, p.well-elapsed)
 	}
+}
+
+// evidenceOf says how many times over a late look counts, at a part of the peers' speed. Equal nodes that share
+// a processor dip to 0.7 for a look or two, which counts a quarter. At 0.4 a look counts four times.
+func evidenceOf(speed float64) float64 {
+	deficit := max(equalFrom-speed, 0) / (1 - equalFrom)
+	return deficit * deficit
 }
 
 func latenessOf(now, usual Wait) float64 {

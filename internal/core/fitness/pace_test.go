@@ -97,7 +97,7 @@ func onFirst(slow func() time.Duration) func(a, b int) time.Duration {
 
 // lateUnder makes the first node late while it has given up fewer than so many steps, and as slow as that implies.
 func (c *cluster) lateUnder(steps uint32) {
-	c.speeds[0] = [...]float64{1, 0.75, 0.75, 0.75, 0.62, 0.4}[steps]
+	c.speeds[0] = [...]float64{1, 0.7, 0.7, 0.7, 0.62, 0.4}[steps]
 	c.queue(func(node int) time.Duration {
 		if node == 0 && c.relief(0).Steps < steps {
 			return 400 * ms
@@ -156,11 +156,11 @@ func TestANodeWhoseWaitSwingsRoundTheLimitIsLate(t *testing.T) {
 }
 
 func TestASlowProcessorGivesUpWorkThoughItsPeersAreFull(t *testing.T) {
-	for speed, weight := range map[float64]int{0.5: 0, 0.75: 2, 0.9: FullWeight} {
+	for speed, weight := range map[float64]int{0.5: 0, 0.65: 1, 0.9: FullWeight} {
 		c := newCluster()
 		c.speeds[0] = speed
 		c.queue(func(int) time.Duration { return 600 * ms })
-		if c.run(5 * time.Second); c.relief(0).Weight() != weight || c.changes[1]+c.changes[2] > 0 {
+		if c.run(2500 * ms); c.relief(0).Weight() != weight || c.changes[1]+c.changes[2] > 0 {
 			t.Errorf("at %g of their speed, it has %+v", speed, c.relief(0))
 		}
 	}
@@ -260,14 +260,15 @@ func TestANodeTakesWorkBackSoonerFromPeersThatAreLate(t *testing.T) {
 
 func TestOnePauseMovesNothing(t *testing.T) {
 	c := newCluster()
-	c.speeds[0] = 0.5
-	c.strain = func(node int, o *Observations) bool {
-		if node == 0 {
-			o.Held, o.Queued = time.Hour, time.Hour
+	for _, c.speeds[0] = range []float64{0.001, 1} { // the host has stopped it, and its queue lasts longer
+		c.strain = func(node int, o *Observations) bool {
+			if node == 0 {
+				o.Held, o.Queued = time.Hour, time.Hour
+			}
+			return true
 		}
-		return true
+		c.run(time.Duration(1+9*c.speeds[0]) * timing.Watch)
 	}
-	c.run(2 * timing.Watch)
 	c.strain = nil
 	if c.run(time.Minute); c.moved() {
 		t.Errorf("the nodes changed their minds %v times", c.changes)
@@ -303,6 +304,16 @@ func TestPeersOverruleANodeThatIsTooStarvedToJudgeItself(t *testing.T) {
 	}
 	if c.run(40 * time.Second); c.relief(0).Steps > 0 || c.last[1].Peers[0].Relief.Steps > 0 {
 		t.Error("it never gets its work back")
+	}
+}
+
+func TestPeersOverruleSoonerANodeThatHasSaidHowSlowItIs(t *testing.T) {
+	c := newCluster()
+	c.speeds[0] = 0.1
+	c.run(time.Second)
+	c.strain = func(node int, _ *Observations) bool { return node > 0 }
+	if c.run(900 * ms); !c.last[1].Peers[0].Overruled {
+		t.Errorf("a peer has %+v", c.last[1].Peers[0])
 	}
 }
 
@@ -417,12 +428,12 @@ func TestANodeBehindABacklogStepsAsideThoughAllAreSlow(t *testing.T) {
 	}
 }
 
-func TestANodeThatLooksOnceASecondJudgesItselfAtItsThirdLook(t *testing.T) {
+func TestANodeThatLooksOnceASecondJudgesItselfAtItsSecondLook(t *testing.T) {
 	r := newRig()
 	r.Supply, r.Alive = Supply{0.1, 1}, map[uint32]*control.Beacon{2: {Speed: 1}, 3: {Speed: 1}}
 	r.look()
 	r.Held, r.RoundTrips = time.Second, map[uint32]time.Duration{2: 2 * time.Second, 3: 2 * time.Second}
-	if a := r.after(3 * timing.Watch); !a.Relief.Starved() {
+	if a := r.after(2 * timing.Watch); !a.Relief.Starved() {
 		t.Errorf("it has %+v", a.Relief)
 	}
 }

@@ -49,6 +49,8 @@ type Config struct {
 	StationRate int
 	// Store sends reports and their record.Dating to their shard, and calls done exactly once.
 	Store func(shard int, reports []byte, done func(Outcome))
+	// Leader, if set, returns the node that leads a shard, or 0.
+	Leader func(shard int) uint32
 	// Servers returns the addresses that stations may move to, and SameZone those of them that may fail with this node.
 	Servers, SameZone func() []string
 	// AddSignals, if set, fills in the overload controller's signals of the search and the CPU.
@@ -177,16 +179,22 @@ func (in *Intake) Gather() (count int) {
 		}
 	}
 	defer settle()
-	shards, decision, inFlight := in.cfg.Shards(), in.Decision(), 0
+	shards, decision, inFlight, heldBack := in.cfg.Shards(), in.Decision(), 0, 0
 	in.awaited = in.awaited[:0]
 	for _, number := range shards.All() {
 		box := &in.outboxes[number]
 		box.mu.Lock()
 		reports, senders, zeroMs := box.reports, box.senders, box.zeroMs
 		inFlight += box.inFlight
+		if in.cfg.Leader != nil {
+			box.credit.LedBy(in.cfg.Leader(number))
+		}
 		box.credit.Pulse(now, box.wait(now), &decision, len(shards.Live()))
 		if box.waiting.reports > 0 {
 			in.awaited = append(in.awaited, number)
+			if box.waiting.live(now) && box.credit.Stores() {
+				heldBack += box.waiting.reports
+			}
 		}
 		for range slices.Chunk(senders, maxStored) {
 			box.sentAt = append(box.sentAt, now)
@@ -223,7 +231,7 @@ func (in *Intake) Gather() (count int) {
 			reports = reports[size:]
 		}
 	}
-	in.control(now, inFlight, inFlight-count)
+	in.control(now, inFlight, inFlight-count+heldBack)
 	in.inviteBack(now, in.awaited, inFlight, &decision)
 	return count
 }

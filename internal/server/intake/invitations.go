@@ -7,6 +7,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/fitness"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 // A station that guessed when a shard has room again would be refused many times for each report. So the
@@ -16,10 +17,19 @@ import (
 type waitingList struct {
 	order   []*stream
 	held    map[*stream]int
-	reports int // of all
+	reports int           // of all
+	since   time.Duration // when the first was refused
 }
 
-func (w *waitingList) add(s *stream) {
+// live reports whether the reports have waited for so short a time that they will come back as live ones.
+func (w *waitingList) live(now time.Duration) bool {
+	return now-w.since < api.BacklogAfterMs*time.Millisecond-timing.Store
+}
+
+func (w *waitingList) add(now time.Duration, s *stream) {
+	if w.reports == 0 {
+		w.since = now
+	}
 	if w.held == nil {
 		w.held = map[*stream]int{}
 	}
@@ -58,18 +68,21 @@ func (w *waitingList) invite(now time.Duration, shard, room int) (invited int) {
 }
 
 // inviteBack is for some shards that stations wait for, when the node has so many reports in flight.
-// They come back as backlog or nearly so, and are therefore invited only while that would be taken.
+// Reports are invited only while they would be taken, and backlog is refused at half of the usual limit.
 func (in *Intake) inviteBack(now time.Duration, shards []int, inFlight int, d *admit.Decision) {
 	if in.Door() == fitness.Shut || in.closedLots.Load() > 0 {
 		return
 	}
-	room := d.BacklogLimit - inFlight
 	for _, number := range shards {
 		box := &in.outboxes[number]
 		box.mu.Lock()
-		own := room / len(shards)
+		live, limit := box.waiting.live(now), d.BacklogLimit
+		if live {
+			limit = d.Limit * 3 / 4
+		}
+		own := (limit - inFlight) / len(shards)
 		if !in.cfg.Shards().Sealed(number) { // or else they go to its children, and its own credit never changes again
-			own = min(own, box.credit.Room(box.inFlight))
+			own = min(own, box.credit.Room(box.inFlight, live))
 		}
 		if !box.shut && box.waiting.reports > 0 {
 			box.credit.Invite(box.waiting.invite(now, number, own))

@@ -65,6 +65,6 @@ func (box *outbox) answered(sentAt time.Duration, reports int, o Outcome) {
 func (box *outbox) refuse(now time.Duration, shard int, from sender, reason api.RefusalReason) {
 	from.stream.turnAwayFrom(now, from.id, reason, shard, box.credit.FullFor(box.inFlight+box.waiting.reports))
 	if from.stream.takesInvitations.Load() {
-		box.waiting.add(from.stream)
+		box.waiting.add(now, from.stream)
 	}
 }

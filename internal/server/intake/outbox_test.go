@@ -28,6 +28,7 @@ type unevenRig struct {
 	clock    stepped
 	pace     float64 // reports a second
 	afforded float64
+	delay    time.Duration // of each answer
 	queue    []queuedRequest
 	streams  []*stream
 	reports  map[uint64]*api.Report
@@ -103,7 +104,7 @@ func (r *unevenRig) store() {
 		case r.clock.now-q.at >= timing.Store:
 			r.expired += q.reports
 			q.done(Outcome{All: api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE})
-		case float64(q.reports) <= r.afforded:
+		case float64(q.reports) <= r.afforded && r.clock.now-q.at >= r.delay:
 			r.afforded, r.longestWait = r.afforded-float64(q.reports), max(r.longestWait, r.clock.now-q.at)
 			q.done(Outcome{})
 		default:
@@ -200,5 +201,33 @@ func TestAGreedyStationLeavesTheOthersTheirPartOfASlowShard(t *testing.T) {
 	}
 	if r.refusals > 100 { // of 2,000
 		t.Errorf("the others had %d refusals", r.refusals)
+	}
+}
+
+func TestANewLeaderIsNotHeldToThePaceOfTheLast(t *testing.T) {
+	r, leader := newUnevenRig(t, 50), uint32(1)
+	r.cfg.Leader = func(int) uint32 { return leader }
+	r.play(5*time.Second, 10)
+	r.pace = 100
+	r.play(1800*time.Millisecond, 10)
+	r.pace, leader = 10_000, 2
+	r.play(unevenPulse, 0)
+	before := r.refusals
+	if r.play(5*time.Second, 10); before == 0 || r.refusals > before {
+		t.Errorf("it had %d refusals, after the last one's %d", r.refusals-before, before)
+	}
+	r.requireAllAckedAfterOneRefusal()
+}
+
+// A cluster that has just lost a node has little to spare, so its queue stands above the limit for backlog.
+func TestReportsThatAreStillLiveAreInvitedBesideAStandingQueue(t *testing.T) {
+	r := newUnevenRig(t, 50)
+	r.play(5*time.Second, 10)
+	r.pace = 0
+	r.play(3*time.Second, 10)
+	r.pace, r.delay = 1e9, 700*time.Millisecond
+	r.play(5*time.Second, 10)
+	if waiting := r.outboxes[0].waiting.reports; len(r.refused) == 0 || waiting > 0 {
+		t.Errorf("of %d reports that were refused, %d still wait", len(r.refused), waiting)
 	}
 }

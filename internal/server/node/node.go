@@ -199,6 +199,7 @@ func (n *Node) openFront() {
 	n.tasks = append(n.tasks, late.Run)
 	n.intake = intake.New(intake.Config{
 		Process: n.Process, TimeOfDay: n.mesh.AgreedTime, Format: n.format, Shards: n.router.Map, Cores: max(2, n.Cores), StationRate: n.StationRate, Store: n.router.Store,
+		Leader:  func(shard int) uint32 { return n.router.Leader(shard).Node },
 		Servers: n.layout.Servers, SameZone: func() []string { return topology.SameZone(n.layout.Get(), n.ID) },
 		Acked: n.metrics.Acked, Refused: n.metrics.Refused, LateAnswers: late.Add,
 		Forwarding: func() api.Forwarding { return n.feeds.Forwarding() },
