@@ -9,6 +9,9 @@ type Supply struct {
 	Clock float64
 }
 
+// Pressed reports whether work waits for a core, so that the Supply must be fresh.
+func (o *Observations) Pressed() bool { return max(o.Held, o.Queued) > roomUnder/2 }
+
 // Cores is a node's use of CPU, and what it could use.
 type Cores struct{ Used, Available float64 }
 

@@ -29,7 +29,7 @@ func (l *life) workOn(in hosted.Inspection) {
 const usualSlowness = 7 * time.Microsecond
 
 // supply takes a step of a task for as much work as 16 bytes.
-func (l *life) supply() fitness.Supply {
+func (l *life) supply(bool) fitness.Supply {
 	return fitness.Supply{Cores: 2, Clock: float64(usualSlowness) / float64(cmp.Or(l.Slowness, usualSlowness)+l.StepCost/16)}
 }
 

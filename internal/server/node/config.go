@@ -43,8 +43,8 @@ type Config struct {
 	Cores   int
 	// CPUTime returns all the processor time that the node has had. If it is nil, the node counts as having all its cores.
 	CPUTime func() time.Duration
-	// Supply returns what its processors have offered it since the last call. If it is nil, the node never finds itself short of CPU.
-	Supply func() fitness.Supply
+	// Supply returns what its processors have offered it lately, or just now if it is pressed. If it is nil, the node never finds itself short of CPU.
+	Supply func(pressed bool) fitness.Supply
 	// Memory is the bytes that its machine or container has, or 0 if that is unknown.
 	Memory uint64
 	// MemoryUsed, if set, returns the bytes of that which are in use, without garbage.

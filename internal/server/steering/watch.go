@@ -38,9 +38,9 @@ type Node struct {
 	// MostReplicas returns how many its memory has room for, or 0 if that is unknown.
 	MostReplicas func() uint32
 	MemoryFull   func() bool
-	Memory       uint64                // the machine's, or 0
-	CPUTime      func() time.Duration  // may be nil
-	Supply       func() fitness.Supply // may be nil
+	Memory       uint64                            // the machine's, or 0
+	CPUTime      func() time.Duration              // may be nil
+	Supply       func(pressed bool) fitness.Supply // may be nil
 	// ReviewSearch is searcher.Searcher.Review.
 	ReviewSearch func(*api.Topology, map[uint32]*control.Beacon) (ready bool)
 
@@ -199,7 +199,7 @@ func (w *Watcher) observe(top *api.Topology, held time.Duration) *fitness.Observ
 		o.CPU = w.CPUTime()
 	}
 	if w.Supply != nil {
-		o.Supply = w.Supply()
+		o.Supply = w.Supply(o.Pressed())
 	}
 	for _, group := range live {
 		if !w.Router.Reachable(group) {

@@ -16,9 +16,9 @@ import (
 )
 
 // OfProcess returns a function that measures the supply since its last call. One goroutine may use it.
-func OfProcess(cores int, cpuTime func() time.Duration) func() fitness.Supply {
+func OfProcess(cores int, cpuTime func() time.Duration) func(pressed bool) fitness.Supply {
 	m := newMeter(cores)
-	return func() fitness.Supply { return m.measure(loop.System.Now(), cpuTime()) }
+	return func(pressed bool) fitness.Supply { return m.measure(loop.System.Now(), cpuTime(), pressed) }
 }
 
 // meter counts the time that the process has had, and that which its processors have left idle. So other
@@ -42,10 +42,10 @@ func newMeter(cores int) *meter { return &meter{root: os.DirFS("/"), cores: core
 const tick = 10 * time.Millisecond
 
 // measure takes the time, and all the CPU time that the process has had. It returns the supply since it last looked.
-// A look costs about 0.1 ms, so a process that does next to nothing takes one in a second.
-func (m *meter) measure(now, spent time.Duration) fitness.Supply {
+// A look costs about 0.1 ms, so it takes only one in a second unless the process is pressed.
+func (m *meter) measure(now, spent time.Duration, pressed bool) fitness.Supply {
 	elapsed := now - m.at
-	if m.at != 0 && (elapsed < 5*tick || elapsed < time.Second && spent-m.spent < tick) {
+	if m.at != 0 && (elapsed < 5*tick || elapsed < time.Second && !pressed) {
 		return m.last
 	}
 	m.last = fitness.Supply{Cores: min(float64(m.cores), quota(m.root)), Clock: m.clock()}

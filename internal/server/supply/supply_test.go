@@ -30,9 +30,19 @@ func TestTheSupplyIsWhatTheProcessUsedAndWhatNobodyDid(t *testing.T) {
 	} {
 		now, spent, idle, diskWait = now+time.Second, spent+step.spent, idle+step.idle, diskWait+step.diskWait
 		root["proc/stat"] = file(fmt.Sprintf("cpu  1 2 3 %d 5\ncpu0 1 2 3 %[1]d 5\ncpu1 1 2 3 %d %d 0 0 7\ncpu2 1 2 3 %[2]d %[3]d\ncpu3\nintr 1 2 3 4 5 6\n", now/tick, idle, diskWait))
-		if got := m.measure(now, spent); math.Abs(got.Cores-step.want) > 1e-9 || got.Clock <= 0 {
+		if got := m.measure(now, spent, false); math.Abs(got.Cores-step.want) > 1e-9 || got.Clock <= 0 {
 			t.Errorf("%s: the supply is %+v, want %g cores", step.what, got, step.want)
 		}
+	}
+}
+
+func TestOnlyAPressedProcessLooksOften(t *testing.T) {
+	root := fstest.MapFS{"proc/self/cgroup": file("0::/\n")}
+	m := meter{root: root, cores: 2, allowed: allowed}
+	m.measure(time.Second, 0, false)
+	root["sys/fs/cgroup/cpu.max"] = file("1000 10000\n")
+	if calm, pressed := m.measure(1100*time.Millisecond, 0, false), m.measure(1200*time.Millisecond, 0, true); calm.Cores != 2 || pressed.Cores != 0.1 {
+		t.Errorf("it has %+v, and then %+v", calm, pressed)
 	}
 }
 
@@ -54,8 +64,8 @@ func TestAQuotaCounts(t *testing.T) {
 		}, 2.5},
 	} {
 		m := meter{root: c.root, cores: 4, allowed: allowed}
-		m.measure(time.Second, 0)
-		if got := m.measure(2*time.Second, 0).Cores; got != c.want {
+		m.measure(time.Second, 0, false)
+		if got := m.measure(2*time.Second, 0, false).Cores; got != c.want {
 			t.Errorf("%s: %g cores, want %g", name, got, c.want)
 		}
 	}
@@ -64,6 +74,6 @@ func TestAQuotaCounts(t *testing.T) {
 func BenchmarkMeasure(b *testing.B) {
 	m := newMeter(4)
 	for now := time.Second; b.Loop(); now += time.Second {
-		m.measure(now, now)
+		m.measure(now, now, true)
 	}
 }
