@@ -1,8 +1,8 @@
 package intake
 
 import (
+	"bytes"
 	"hash/maphash"
-	"slices"
 	"time"
 )
 
@@ -19,6 +19,7 @@ var frameSeed = maphash.MakeSeed()
 // recentFrames counts the repeats of the last different frames of a station.
 type recentFrames struct {
 	next    int
+	tags    [remembered]byte // the hashes' low bytes, which one instruction compares
 	hashes  [remembered]uint32
 	repeats [remembered]struct {
 		count float64
@@ -26,14 +27,26 @@ type recentFrames struct {
 	}
 }
 
+func (f *recentFrames) find(hash uint32) int {
+	for at := 0; ; at++ {
+		skipped := bytes.IndexByte(f.tags[at:], byte(hash))
+		if skipped < 0 {
+			return -1
+		}
+		if at += skipped; f.hashes[at] == hash {
+			return at
+		}
+	}
+}
+
 // cost prices a report. A forwarder that loops one message is held to a few a
 // second, which slows that station and no other.
 func (f *recentFrames) cost(frame []byte, now time.Duration, rate float64) float64 {
 	hash := uint32(maphash.Bytes(frameSeed, frame))
-	i := slices.Index(f.hashes[:], hash)
+	i := f.find(hash)
 	if i < 0 {
 		i, f.next = f.next, (f.next+1)%remembered
-		f.hashes[i], f.repeats[i].count = hash, 0
+		f.tags[i], f.hashes[i], f.repeats[i].count = byte(hash), hash, 0
 	}
 	r := &f.repeats[i]
 	r.count, r.at = min(max(r.count-(now-r.at).Seconds()*loopsPerSecond, 0)+1, 2*tolerated), now
