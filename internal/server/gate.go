@@ -153,7 +153,10 @@ func (g *gate) stream(server any, s grpc.ServerStream, info *grpc.StreamServerIn
 type watched struct {
 	*intake.Socket
 	gate *gate
+	corked
 }
+
+func (w *watched) Write(p []byte) (int, error) { return w.writeTo(w.Socket, p) }
 
 func (w *watched) Close() error {
 	w.gate.mu.Lock()

@@ -28,7 +28,7 @@ func TestASweepSparesAConnectionThatCameAfterTheRevocation(t *testing.T) {
 	g := newGate(func() *api.Topology { return top }, seen)
 	connect := func() (isOpen func() bool) {
 		conn, _ := net.Pipe()
-		if _, err := g.watch(&watched{intake.NewSocket(conn), g}, stolen.Certificate()); err != nil {
+		if _, err := g.watch(&watched{Socket: intake.NewSocket(conn), gate: g}, stolen.Certificate()); err != nil {
 			t.Fatal(err)
 		}
 		return func() bool { return conn.SetDeadline(time.Time{}) == nil }

@@ -19,7 +19,7 @@ func (r *recordedWrites) Write(p []byte) (int, error) {
 
 func TestCorkedWritesLeaveTogetherAndInOrder(t *testing.T) {
 	under := new(recordedWrites)
-	c, long := &corked{Conn: under}, make([]byte, gatherBytes)
+	c, long := &dialled{Conn: under}, make([]byte, gatherBytes)
 	write := func(p []byte) {
 		if n, err := c.Write(p); n != len(p) || err != nil {
 			t.Fatalf("wrote %d of %d bytes: %v", n, len(p), err)

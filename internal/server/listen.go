@@ -55,7 +55,7 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 		}
 		visitor := lobby.enter(raw)
 		go func() {
-			w := &watched{intake.NewSocket(raw), s.gate}
+			w := &watched{Socket: intake.NewSocket(raw), gate: s.gate}
 			conn := tls.Server(w, config)
 			err := lobby.shake(ctx, visitor, conn)
 			if err == nil {
@@ -126,7 +126,7 @@ func (s *server) serveConn(ctx context.Context, w *watched, conn *tls.Conn, call
 			return err
 		}
 		select {
-		case calls.conns <- conn:
+		case calls.conns <- gathering{conn, &w.corked}:
 			return nil
 		case <-calls.done:
 		}
@@ -147,6 +147,7 @@ func (s *server) newGRPCServer() *grpc.Server {
 		// A fixed window turns off the pings that would estimate one, which
 		// cost as much as a station's own messages.
 		grpc.StaticStreamWindowSize(1<<20), grpc.StaticConnWindowSize(4<<20),
+		grpc.WriteBufferSize(gatherBytes/2), // a pulse's batches then take one system call
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
@@ -185,7 +186,7 @@ type shaken struct {
 }
 
 func (shaken) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	secured, ok := conn.(*tls.Conn)
+	secured, ok := conn.(interface{ ConnectionState() tls.ConnectionState })
 	if !ok {
 		return nil, nil, errors.New("not a TLS connection")
 	}

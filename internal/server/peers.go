@@ -75,7 +75,7 @@ func (p *peers) Dial(ctx context.Context, peer uint32, protocol string) (net.Con
 	}
 	config := p.tlsFor(peer, offered(protocol)...)
 	config.DynamicRecordSizingDisabled = true
-	under := &corked{Conn: raw}
+	under := &dialled{Conn: raw}
 	conn := tls.Client(under, config)
 	err = conn.HandshakeContext(ctx)
 	if err == nil {
@@ -91,7 +91,7 @@ func (p *peers) Dial(ctx context.Context, peer uint32, protocol string) (net.Con
 		_ = raw.Close()
 		return nil, err
 	}
-	return gathering{conn, under}, nil
+	return gathering{conn, &under.corked}, nil
 }
 
 // Peer returns a peer's control service. It starts a new connection when the

@@ -244,7 +244,7 @@ func (m *Mesh) Serve(from uint32, conn net.Conn) error {
 	l.mu.Lock()
 	l.clock = peerClock{} // it may be another process
 	l.mu.Unlock()
-	in := bufio.NewReaderSize(arrivals{conn, l}, 64<<10)
+	in := bufio.NewReaderSize(arrivals{conn, l}, 2<<10) // only for small messages: it would copy a large one once more
 	var head [5]byte
 	for renewed := time.Duration(0); ; {
 		now := m.now()
