@@ -3006,6 +3006,8 @@ type NodeStatus struct {
 	// Of the shards that it leads: for each reason, up to 100 meters with the most frames.
 	TroubledMeters []*TroubledMeter  `protobuf:"bytes,70,rep,name=troubled_meters,json=troubledMeters,proto3" json:"troubled_meters,omitempty"`
 	SecondPass     *SecondPassStatus `protobuf:"bytes,75,opt,name=second_pass,json=secondPass,proto3" json:"second_pass,omitempty"`
+	// Absent unless some of its stations have backlog.
+	Backlog *BacklogStatus `protobuf:"bytes,76,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	// How long all stations may be silent before that is a problem. 0 stands for 30.
 	SilenceAfterS float64 `protobuf:"fixed64,180,opt,name=silence_after_s,json=silenceAfterS,proto3" json:"silence_after_s,omitempty"`
 	// Those that it hears through Feed.Attend.
@@ -3310,6 +3312,13 @@ func (x *NodeStatus) GetSecondPass() *SecondPassStatus {
 	return nil
 }
 
+func (x *NodeStatus) GetBacklog() *BacklogStatus {
+	if x != nil {
+		return x.Backlog
+	}
+	return nil
+}
+
 func (x *NodeStatus) GetSilenceAfterS() float64 {
 	if x != nil {
 		return x.SilenceAfterS
@@ -3538,6 +3547,69 @@ func (x *SlowNode) GetRelief() *Relief {
 	return nil
 }
 
+// BacklogStatus describes the stations that ask a node for turns in which to send their spools.
+type BacklogStatus struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Stations uint32                 `protobuf:"varint,1,opt,name=stations,proto3" json:"stations,omitempty"`
+	// The age of the oldest report that one of them has yet to send.
+	OldestS float64 `protobuf:"fixed64,2,opt,name=oldest_s,json=oldestS,proto3" json:"oldest_s,omitempty"`
+	// When nine in ten of them will have sent all, at their pace so far. It is 0 while that is unknown.
+	GoneInS       float64 `protobuf:"fixed64,3,opt,name=gone_in_s,json=goneInS,proto3" json:"gone_in_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BacklogStatus) Reset() {
+	*x = BacklogStatus{}
+	mi := &file_admin_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BacklogStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BacklogStatus) ProtoMessage() {}
+
+func (x *BacklogStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BacklogStatus.ProtoReflect.Descriptor instead.
+func (*BacklogStatus) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *BacklogStatus) GetStations() uint32 {
+	if x != nil {
+		return x.Stations
+	}
+	return 0
+}
+
+func (x *BacklogStatus) GetOldestS() float64 {
+	if x != nil {
+		return x.OldestS
+	}
+	return 0
+}
+
+func (x *BacklogStatus) GetGoneInS() float64 {
+	if x != nil {
+		return x.GoneInS
+	}
+	return 0
+}
+
 // SecondPassStatus describes a node's part in searching reports again, after their keys or their siblings have come.
 type SecondPassStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3553,7 +3625,7 @@ type SecondPassStatus struct {
 
 func (x *SecondPassStatus) Reset() {
 	*x = SecondPassStatus{}
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3565,7 +3637,7 @@ func (x *SecondPassStatus) String() string {
 func (*SecondPassStatus) ProtoMessage() {}
 
 func (x *SecondPassStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3578,7 +3650,7 @@ func (x *SecondPassStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecondPassStatus.ProtoReflect.Descriptor instead.
 func (*SecondPassStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{37}
+	return file_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SecondPassStatus) GetReachS() float64 {
@@ -3619,7 +3691,7 @@ type TroubledMeter struct {
 
 func (x *TroubledMeter) Reset() {
 	*x = TroubledMeter{}
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3631,7 +3703,7 @@ func (x *TroubledMeter) String() string {
 func (*TroubledMeter) ProtoMessage() {}
 
 func (x *TroubledMeter) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3644,7 +3716,7 @@ func (x *TroubledMeter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TroubledMeter.ProtoReflect.Descriptor instead.
 func (*TroubledMeter) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{38}
+	return file_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *TroubledMeter) GetDevEui() uint64 {
@@ -3686,7 +3758,7 @@ type ReportsSince struct {
 
 func (x *ReportsSince) Reset() {
 	*x = ReportsSince{}
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3698,7 +3770,7 @@ func (x *ReportsSince) String() string {
 func (*ReportsSince) ProtoMessage() {}
 
 func (x *ReportsSince) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3711,7 +3783,7 @@ func (x *ReportsSince) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportsSince.ProtoReflect.Descriptor instead.
 func (*ReportsSince) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{39}
+	return file_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReportsSince) GetReports() uint64 {
@@ -3747,7 +3819,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3759,7 +3831,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3772,7 +3844,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{40}
+	return file_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Credentials) GetOwnStep() uint32 {
@@ -3823,7 +3895,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3835,7 +3907,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3848,7 +3920,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{41}
+	return file_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Holder) GetIdentity() string {
@@ -3940,7 +4012,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3952,7 +4024,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3965,7 +4037,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{42}
+	return file_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -4128,7 +4200,7 @@ type Trend struct {
 
 func (x *Trend) Reset() {
 	*x = Trend{}
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4140,7 +4212,7 @@ func (x *Trend) String() string {
 func (*Trend) ProtoMessage() {}
 
 func (x *Trend) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4153,7 +4225,7 @@ func (x *Trend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trend.ProtoReflect.Descriptor instead.
 func (*Trend) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{43}
+	return file_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Trend) GetUsualVerdictsPerS() float64 {
@@ -4273,7 +4345,7 @@ type ShardTotals struct {
 
 func (x *ShardTotals) Reset() {
 	*x = ShardTotals{}
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4285,7 +4357,7 @@ func (x *ShardTotals) String() string {
 func (*ShardTotals) ProtoMessage() {}
 
 func (x *ShardTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4298,7 +4370,7 @@ func (x *ShardTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTotals.ProtoReflect.Descriptor instead.
 func (*ShardTotals) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{44}
+	return file_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ShardTotals) GetSessions() uint64 {
@@ -4562,7 +4634,7 @@ type ConsumerLag struct {
 
 func (x *ConsumerLag) Reset() {
 	*x = ConsumerLag{}
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4574,7 +4646,7 @@ func (x *ConsumerLag) String() string {
 func (*ConsumerLag) ProtoMessage() {}
 
 func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4587,7 +4659,7 @@ func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerLag.ProtoReflect.Descriptor instead.
 func (*ConsumerLag) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{45}
+	return file_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ConsumerLag) GetName() string {
@@ -4655,7 +4727,7 @@ type StationStatus struct {
 
 func (x *StationStatus) Reset() {
 	*x = StationStatus{}
-	mi := &file_admin_proto_msgTypes[46]
+	mi := &file_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4667,7 +4739,7 @@ func (x *StationStatus) String() string {
 func (*StationStatus) ProtoMessage() {}
 
 func (x *StationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[46]
+	mi := &file_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4680,7 +4752,7 @@ func (x *StationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StationStatus.ProtoReflect.Descriptor instead.
 func (*StationStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{46}
+	return file_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *StationStatus) GetStation() uint64 {
@@ -4786,7 +4858,7 @@ type RecentReports struct {
 
 func (x *RecentReports) Reset() {
 	*x = RecentReports{}
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4798,7 +4870,7 @@ func (x *RecentReports) String() string {
 func (*RecentReports) ProtoMessage() {}
 
 func (x *RecentReports) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4811,7 +4883,7 @@ func (x *RecentReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentReports.ProtoReflect.Descriptor instead.
 func (*RecentReports) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{47}
+	return file_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RecentReports) GetReports() float32 {
@@ -4852,7 +4924,7 @@ type MeterTrouble struct {
 
 func (x *MeterTrouble) Reset() {
 	*x = MeterTrouble{}
-	mi := &file_admin_proto_msgTypes[48]
+	mi := &file_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4864,7 +4936,7 @@ func (x *MeterTrouble) String() string {
 func (*MeterTrouble) ProtoMessage() {}
 
 func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[48]
+	mi := &file_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4877,7 +4949,7 @@ func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterTrouble.ProtoReflect.Descriptor instead.
 func (*MeterTrouble) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{48}
+	return file_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *MeterTrouble) GetDevEui() uint64 {
@@ -4945,7 +5017,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_admin_proto_msgTypes[49]
+	mi := &file_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4957,7 +5029,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[49]
+	mi := &file_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4970,7 +5042,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{49}
+	return file_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *TopologyChange) GetChange() isTopologyChange_Change {
@@ -5189,7 +5261,7 @@ type AlarmChange struct {
 
 func (x *AlarmChange) Reset() {
 	*x = AlarmChange{}
-	mi := &file_admin_proto_msgTypes[50]
+	mi := &file_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5201,7 +5273,7 @@ func (x *AlarmChange) String() string {
 func (*AlarmChange) ProtoMessage() {}
 
 func (x *AlarmChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[50]
+	mi := &file_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5214,7 +5286,7 @@ func (x *AlarmChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlarmChange.ProtoReflect.Descriptor instead.
 func (*AlarmChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{50}
+	return file_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AlarmChange) GetSet() []*Threshold {
@@ -5264,7 +5336,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_admin_proto_msgTypes[51]
+	mi := &file_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5276,7 +5348,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[51]
+	mi := &file_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5289,7 +5361,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{51}
+	return file_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RecoveryStep) GetName() uint64 {
@@ -5340,7 +5412,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_admin_proto_msgTypes[52]
+	mi := &file_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5352,7 +5424,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[52]
+	mi := &file_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5365,7 +5437,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{52}
+	return file_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Split) GetShards() []uint32 {
@@ -5386,7 +5458,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_admin_proto_msgTypes[53]
+	mi := &file_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5398,7 +5470,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[53]
+	mi := &file_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5411,7 +5483,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{53}
+	return file_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Replacement) GetOld() uint32 {
@@ -5437,7 +5509,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_admin_proto_msgTypes[54]
+	mi := &file_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5449,7 +5521,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[54]
+	mi := &file_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5462,7 +5534,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{54}
+	return file_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *VouchRequest) GetNodes() []uint32 {
@@ -5480,7 +5552,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_admin_proto_msgTypes[55]
+	mi := &file_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5492,7 +5564,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[55]
+	mi := &file_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5505,7 +5577,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{55}
+	return file_admin_proto_rawDescGZIP(), []int{56}
 }
 
 type DiscardSetAsideRequest struct {
@@ -5517,7 +5589,7 @@ type DiscardSetAsideRequest struct {
 
 func (x *DiscardSetAsideRequest) Reset() {
 	*x = DiscardSetAsideRequest{}
-	mi := &file_admin_proto_msgTypes[56]
+	mi := &file_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5529,7 +5601,7 @@ func (x *DiscardSetAsideRequest) String() string {
 func (*DiscardSetAsideRequest) ProtoMessage() {}
 
 func (x *DiscardSetAsideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[56]
+	mi := &file_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5542,7 +5614,7 @@ func (x *DiscardSetAsideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardSetAsideRequest.ProtoReflect.Descriptor instead.
 func (*DiscardSetAsideRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{56}
+	return file_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *DiscardSetAsideRequest) GetNode() uint32 {
@@ -5560,7 +5632,7 @@ type DiscardSetAsideResponse struct {
 
 func (x *DiscardSetAsideResponse) Reset() {
 	*x = DiscardSetAsideResponse{}
-	mi := &file_admin_proto_msgTypes[57]
+	mi := &file_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5572,7 +5644,7 @@ func (x *DiscardSetAsideResponse) String() string {
 func (*DiscardSetAsideResponse) ProtoMessage() {}
 
 func (x *DiscardSetAsideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[57]
+	mi := &file_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5585,7 +5657,7 @@ func (x *DiscardSetAsideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardSetAsideResponse.ProtoReflect.Descriptor instead.
 func (*DiscardSetAsideResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{57}
+	return file_admin_proto_rawDescGZIP(), []int{58}
 }
 
 type AcceptLossRequest struct {
@@ -5600,7 +5672,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_admin_proto_msgTypes[58]
+	mi := &file_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5612,7 +5684,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[58]
+	mi := &file_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5625,7 +5697,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{58}
+	return file_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *AcceptLossRequest) GetGroups() []uint32 {
@@ -5652,7 +5724,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_admin_proto_msgTypes[59]
+	mi := &file_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5664,7 +5736,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[59]
+	mi := &file_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5677,7 +5749,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{59}
+	return file_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *AcceptLossResponse) GetForced() []uint32 {
@@ -5942,7 +6014,7 @@ const file_admin_proto_rawDesc = "" +
 	"\fwhole_roster\x18\x1f \x01(\bR\vwholeRoster\"o\n" +
 	"\rClusterStatus\x120\n" +
 	"\btopology\x18\x01 \x01(\v2\x14.reweave.v1.TopologyR\btopology\x12,\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x16.reweave.v1.NodeStatusR\x05nodes\"\xa8\r\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x16.reweave.v1.NodeStatusR\x05nodes\"\xdd\r\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -5984,7 +6056,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x0fcluster_reports\x184 \x01(\v2\x18.reweave.v1.ReportsSinceR\x0eclusterReports\x12B\n" +
 	"\x0ftroubled_meters\x18F \x03(\v2\x19.reweave.v1.TroubledMeterR\x0etroubledMeters\x12=\n" +
 	"\vsecond_pass\x18K \x01(\v2\x1c.reweave.v1.SecondPassStatusR\n" +
-	"secondPass\x12'\n" +
+	"secondPass\x123\n" +
+	"\abacklog\x18L \x01(\v2\x19.reweave.v1.BacklogStatusR\abacklog\x12'\n" +
 	"\x0fsilence_after_s\x18\xb4\x01 \x01(\x01R\rsilenceAfterS\x126\n" +
 	"\n" +
 	"forwarders\x18\x8d\x01 \x03(\v2\x15.reweave.v1.ForwarderR\n" +
@@ -6006,7 +6079,11 @@ const file_admin_proto_rawDesc = "" +
 	"\bSlowNode\x12\x14\n" +
 	"\x05leads\x18\x01 \x03(\rR\x05leads\x12\x1b\n" +
 	"\tdisk_full\x18\x02 \x01(\bR\bdiskFull\x12*\n" +
-	"\x06relief\x18\x03 \x01(\v2\x12.reweave.v1.ReliefR\x06relief\"Y\n" +
+	"\x06relief\x18\x03 \x01(\v2\x12.reweave.v1.ReliefR\x06relief\"b\n" +
+	"\rBacklogStatus\x12\x1a\n" +
+	"\bstations\x18\x01 \x01(\rR\bstations\x12\x19\n" +
+	"\boldest_s\x18\x02 \x01(\x01R\aoldestS\x12\x1a\n" +
+	"\tgone_in_s\x18\x03 \x01(\x01R\agoneInS\"Y\n" +
 	"\x10SecondPassStatus\x12\x17\n" +
 	"\areach_s\x18\x01 \x01(\x01R\x06reachS\x12\x12\n" +
 	"\x04owed\x18\x02 \x01(\rR\x04owed\x12\x18\n" +
@@ -6231,7 +6308,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_admin_proto_goTypes = []any{
 	(SessionState)(0),               // 0: reweave.v1.SessionState
 	(Resource)(0),                   // 1: reweave.v1.Resource
@@ -6272,175 +6349,177 @@ var file_admin_proto_goTypes = []any{
 	(*Relief)(nil),                  // 36: reweave.v1.Relief
 	(*Pace)(nil),                    // 37: reweave.v1.Pace
 	(*SlowNode)(nil),                // 38: reweave.v1.SlowNode
-	(*SecondPassStatus)(nil),        // 39: reweave.v1.SecondPassStatus
-	(*TroubledMeter)(nil),           // 40: reweave.v1.TroubledMeter
-	(*ReportsSince)(nil),            // 41: reweave.v1.ReportsSince
-	(*Credentials)(nil),             // 42: reweave.v1.Credentials
-	(*Holder)(nil),                  // 43: reweave.v1.Holder
-	(*ReplicaStatus)(nil),           // 44: reweave.v1.ReplicaStatus
-	(*Trend)(nil),                   // 45: reweave.v1.Trend
-	(*ShardTotals)(nil),             // 46: reweave.v1.ShardTotals
-	(*ConsumerLag)(nil),             // 47: reweave.v1.ConsumerLag
-	(*StationStatus)(nil),           // 48: reweave.v1.StationStatus
-	(*RecentReports)(nil),           // 49: reweave.v1.RecentReports
-	(*MeterTrouble)(nil),            // 50: reweave.v1.MeterTrouble
-	(*TopologyChange)(nil),          // 51: reweave.v1.TopologyChange
-	(*AlarmChange)(nil),             // 52: reweave.v1.AlarmChange
-	(*RecoveryStep)(nil),            // 53: reweave.v1.RecoveryStep
-	(*Split)(nil),                   // 54: reweave.v1.Split
-	(*Replacement)(nil),             // 55: reweave.v1.Replacement
-	(*VouchRequest)(nil),            // 56: reweave.v1.VouchRequest
-	(*VouchResponse)(nil),           // 57: reweave.v1.VouchResponse
-	(*DiscardSetAsideRequest)(nil),  // 58: reweave.v1.DiscardSetAsideRequest
-	(*DiscardSetAsideResponse)(nil), // 59: reweave.v1.DiscardSetAsideResponse
-	(*AcceptLossRequest)(nil),       // 60: reweave.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),      // 61: reweave.v1.AcceptLossResponse
-	nil,                             // 62: reweave.v1.PutMetersResponse.LastErasuresEntry
-	nil,                             // 63: reweave.v1.Trend.StalledSEntry
-	(Profile)(0),                    // 64: reweave.v1.Profile
-	(*Tag)(nil),                     // 65: reweave.v1.Tag
-	(*Labels)(nil),                  // 66: reweave.v1.Labels
-	(*Reading)(nil),                 // 67: reweave.v1.Reading
-	(*Verdict)(nil),                 // 68: reweave.v1.Verdict
-	(*Forgotten)(nil),               // 69: reweave.v1.Forgotten
-	(*Topology)(nil),                // 70: reweave.v1.Topology
-	(*Forwarder)(nil),               // 71: reweave.v1.Forwarder
-	(Reason)(0),                     // 72: reweave.v1.Reason
-	(*PayloadLooks)(nil),            // 73: reweave.v1.PayloadLooks
-	(*Position)(nil),                // 74: reweave.v1.Position
-	(*Spool)(nil),                   // 75: reweave.v1.Spool
-	(*Resending)(nil),               // 76: reweave.v1.Resending
-	(*Node)(nil),                    // 77: reweave.v1.Node
-	(*Revocation)(nil),              // 78: reweave.v1.Revocation
-	(*Backups)(nil),                 // 79: reweave.v1.Backups
-	(*Threshold)(nil),               // 80: reweave.v1.Threshold
-	(*Acknowledgement)(nil),         // 81: reweave.v1.Acknowledgement
-	(*NamedCount)(nil),              // 82: reweave.v1.NamedCount
-	(*CorrectReadingsRequest)(nil),  // 83: reweave.v1.CorrectReadingsRequest
-	(*AccountsRequest)(nil),         // 84: reweave.v1.AccountsRequest
-	(*Corrections)(nil),             // 85: reweave.v1.Corrections
-	(*Accounts)(nil),                // 86: reweave.v1.Accounts
+	(*BacklogStatus)(nil),           // 39: reweave.v1.BacklogStatus
+	(*SecondPassStatus)(nil),        // 40: reweave.v1.SecondPassStatus
+	(*TroubledMeter)(nil),           // 41: reweave.v1.TroubledMeter
+	(*ReportsSince)(nil),            // 42: reweave.v1.ReportsSince
+	(*Credentials)(nil),             // 43: reweave.v1.Credentials
+	(*Holder)(nil),                  // 44: reweave.v1.Holder
+	(*ReplicaStatus)(nil),           // 45: reweave.v1.ReplicaStatus
+	(*Trend)(nil),                   // 46: reweave.v1.Trend
+	(*ShardTotals)(nil),             // 47: reweave.v1.ShardTotals
+	(*ConsumerLag)(nil),             // 48: reweave.v1.ConsumerLag
+	(*StationStatus)(nil),           // 49: reweave.v1.StationStatus
+	(*RecentReports)(nil),           // 50: reweave.v1.RecentReports
+	(*MeterTrouble)(nil),            // 51: reweave.v1.MeterTrouble
+	(*TopologyChange)(nil),          // 52: reweave.v1.TopologyChange
+	(*AlarmChange)(nil),             // 53: reweave.v1.AlarmChange
+	(*RecoveryStep)(nil),            // 54: reweave.v1.RecoveryStep
+	(*Split)(nil),                   // 55: reweave.v1.Split
+	(*Replacement)(nil),             // 56: reweave.v1.Replacement
+	(*VouchRequest)(nil),            // 57: reweave.v1.VouchRequest
+	(*VouchResponse)(nil),           // 58: reweave.v1.VouchResponse
+	(*DiscardSetAsideRequest)(nil),  // 59: reweave.v1.DiscardSetAsideRequest
+	(*DiscardSetAsideResponse)(nil), // 60: reweave.v1.DiscardSetAsideResponse
+	(*AcceptLossRequest)(nil),       // 61: reweave.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),      // 62: reweave.v1.AcceptLossResponse
+	nil,                             // 63: reweave.v1.PutMetersResponse.LastErasuresEntry
+	nil,                             // 64: reweave.v1.Trend.StalledSEntry
+	(Profile)(0),                    // 65: reweave.v1.Profile
+	(*Tag)(nil),                     // 66: reweave.v1.Tag
+	(*Labels)(nil),                  // 67: reweave.v1.Labels
+	(*Reading)(nil),                 // 68: reweave.v1.Reading
+	(*Verdict)(nil),                 // 69: reweave.v1.Verdict
+	(*Forgotten)(nil),               // 70: reweave.v1.Forgotten
+	(*Topology)(nil),                // 71: reweave.v1.Topology
+	(*Forwarder)(nil),               // 72: reweave.v1.Forwarder
+	(Reason)(0),                     // 73: reweave.v1.Reason
+	(*PayloadLooks)(nil),            // 74: reweave.v1.PayloadLooks
+	(*Position)(nil),                // 75: reweave.v1.Position
+	(*Spool)(nil),                   // 76: reweave.v1.Spool
+	(*Resending)(nil),               // 77: reweave.v1.Resending
+	(*Node)(nil),                    // 78: reweave.v1.Node
+	(*Revocation)(nil),              // 79: reweave.v1.Revocation
+	(*Backups)(nil),                 // 80: reweave.v1.Backups
+	(*Threshold)(nil),               // 81: reweave.v1.Threshold
+	(*Acknowledgement)(nil),         // 82: reweave.v1.Acknowledgement
+	(*NamedCount)(nil),              // 83: reweave.v1.NamedCount
+	(*CorrectReadingsRequest)(nil),  // 84: reweave.v1.CorrectReadingsRequest
+	(*AccountsRequest)(nil),         // 85: reweave.v1.AccountsRequest
+	(*Corrections)(nil),             // 86: reweave.v1.Corrections
+	(*Accounts)(nil),                // 87: reweave.v1.Accounts
 }
 var file_admin_proto_depIdxs = []int32{
-	64, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
+	65, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
 	9,  // 1: reweave.v1.Meter.other_formats:type_name -> reweave.v1.UplinkFormat
-	65, // 2: reweave.v1.Meter.tags:type_name -> reweave.v1.Tag
+	66, // 2: reweave.v1.Meter.tags:type_name -> reweave.v1.Tag
 	3,  // 3: reweave.v1.Meter.app_s_key_since:type_name -> reweave.v1.KeyChange
-	66, // 4: reweave.v1.MeterLabels.labels:type_name -> reweave.v1.Labels
+	67, // 4: reweave.v1.MeterLabels.labels:type_name -> reweave.v1.Labels
 	22, // 5: reweave.v1.FoundMeters.meters:type_name -> reweave.v1.MeterInfo
 	2,  // 6: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
 	15, // 7: reweave.v1.PutMetersResponse.conflicts:type_name -> reweave.v1.KeyConflict
 	14, // 8: reweave.v1.PutMetersResponse.mixed_keys:type_name -> reweave.v1.MixedKeys
-	62, // 9: reweave.v1.PutMetersResponse.last_erasures:type_name -> reweave.v1.PutMetersResponse.LastErasuresEntry
+	63, // 9: reweave.v1.PutMetersResponse.last_erasures:type_name -> reweave.v1.PutMetersResponse.LastErasuresEntry
 	2,  // 10: reweave.v1.RemoveMetersRequest.sessions:type_name -> reweave.v1.Meter
 	20, // 11: reweave.v1.KeptPage.addresses:type_name -> reweave.v1.KeptAddress
 	23, // 12: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
-	65, // 13: reweave.v1.MeterInfo.tags:type_name -> reweave.v1.Tag
-	64, // 14: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
+	66, // 13: reweave.v1.MeterInfo.tags:type_name -> reweave.v1.Tag
+	65, // 14: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
 	0,  // 15: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
 	9,  // 16: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
-	64, // 17: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
+	65, // 17: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
 	25, // 18: reweave.v1.SessionInfo.silence:type_name -> reweave.v1.Silence
-	50, // 19: reweave.v1.SessionInfo.trouble:type_name -> reweave.v1.MeterTrouble
+	51, // 19: reweave.v1.SessionInfo.trouble:type_name -> reweave.v1.MeterTrouble
 	24, // 20: reweave.v1.SessionInfo.arrears:type_name -> reweave.v1.Arrears
 	22, // 21: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
-	67, // 22: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
-	68, // 23: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
-	67, // 24: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
+	68, // 22: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
+	69, // 23: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
+	68, // 24: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
 	22, // 25: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
-	67, // 26: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
-	68, // 27: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
-	67, // 28: reweave.v1.MeterHistory.later:type_name -> reweave.v1.Reading
-	69, // 29: reweave.v1.MeterHistory.forgotten:type_name -> reweave.v1.Forgotten
-	50, // 30: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
+	68, // 26: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
+	69, // 27: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
+	68, // 28: reweave.v1.MeterHistory.later:type_name -> reweave.v1.Reading
+	70, // 29: reweave.v1.MeterHistory.forgotten:type_name -> reweave.v1.Forgotten
+	51, // 30: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
 	32, // 31: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
 	23, // 32: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
-	50, // 33: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
-	70, // 34: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
+	51, // 33: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
+	71, // 34: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
 	35, // 35: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
 	38, // 36: reweave.v1.NodeStatus.slow:type_name -> reweave.v1.SlowNode
 	37, // 37: reweave.v1.NodeStatus.pace:type_name -> reweave.v1.Pace
-	44, // 38: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
-	48, // 39: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
-	50, // 40: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
-	67, // 41: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
-	42, // 42: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
-	41, // 43: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
-	40, // 44: reweave.v1.NodeStatus.troubled_meters:type_name -> reweave.v1.TroubledMeter
-	39, // 45: reweave.v1.NodeStatus.second_pass:type_name -> reweave.v1.SecondPassStatus
-	71, // 46: reweave.v1.NodeStatus.forwarders:type_name -> reweave.v1.Forwarder
-	1,  // 47: reweave.v1.Relief.cause:type_name -> reweave.v1.Resource
-	36, // 48: reweave.v1.Pace.relief:type_name -> reweave.v1.Relief
-	36, // 49: reweave.v1.SlowNode.relief:type_name -> reweave.v1.Relief
-	72, // 50: reweave.v1.TroubledMeter.reason:type_name -> reweave.v1.Reason
-	43, // 51: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
-	46, // 52: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
-	47, // 53: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
-	45, // 54: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
-	73, // 55: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
-	63, // 56: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
-	15, // 57: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
-	74, // 58: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
-	75, // 59: reweave.v1.StationStatus.spool:type_name -> reweave.v1.Spool
-	76, // 60: reweave.v1.StationStatus.resending:type_name -> reweave.v1.Resending
-	49, // 61: reweave.v1.StationStatus.recent:type_name -> reweave.v1.RecentReports
-	64, // 62: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
-	77, // 63: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
-	55, // 64: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
-	78, // 65: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
-	54, // 66: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
-	53, // 67: reweave.v1.TopologyChange.recover:type_name -> reweave.v1.RecoveryStep
-	79, // 68: reweave.v1.TopologyChange.set_backups:type_name -> reweave.v1.Backups
-	79, // 69: reweave.v1.TopologyChange.backed_up:type_name -> reweave.v1.Backups
-	52, // 70: reweave.v1.TopologyChange.alarms:type_name -> reweave.v1.AlarmChange
-	80, // 71: reweave.v1.AlarmChange.set:type_name -> reweave.v1.Threshold
-	81, // 72: reweave.v1.AlarmChange.acknowledge:type_name -> reweave.v1.Acknowledgement
-	81, // 73: reweave.v1.AlarmChange.withdraw:type_name -> reweave.v1.Acknowledgement
-	82, // 74: reweave.v1.RecoveryStep.imported:type_name -> reweave.v1.NamedCount
-	77, // 75: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
-	10, // 76: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
-	12, // 77: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
-	12, // 78: reweave.v1.Admin.ConfigureMeters:input_type -> reweave.v1.PutMetersRequest
-	16, // 79: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
-	16, // 80: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
-	21, // 81: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
-	5,  // 82: reweave.v1.Admin.FindMeters:input_type -> reweave.v1.FindMetersRequest
-	6,  // 83: reweave.v1.Admin.GetLabels:input_type -> reweave.v1.GetLabelsRequest
-	26, // 84: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
-	28, // 85: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
-	83, // 86: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
-	30, // 87: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
-	18, // 88: reweave.v1.Admin.ListKept:input_type -> reweave.v1.ListKeptRequest
-	84, // 89: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
-	33, // 90: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
-	51, // 91: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
-	60, // 92: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
-	56, // 93: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
-	58, // 94: reweave.v1.Admin.DiscardSetAside:input_type -> reweave.v1.DiscardSetAsideRequest
-	11, // 95: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
-	13, // 96: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
-	4,  // 97: reweave.v1.Admin.ConfigureMeters:output_type -> reweave.v1.ConfigureMetersResponse
-	17, // 98: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
-	17, // 99: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
-	22, // 100: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
-	8,  // 101: reweave.v1.Admin.FindMeters:output_type -> reweave.v1.FoundMeters
-	7,  // 102: reweave.v1.Admin.GetLabels:output_type -> reweave.v1.MeterLabels
-	27, // 103: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
-	29, // 104: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
-	85, // 105: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
-	31, // 106: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
-	19, // 107: reweave.v1.Admin.ListKept:output_type -> reweave.v1.KeptPage
-	86, // 108: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
-	34, // 109: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
-	70, // 110: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
-	61, // 111: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
-	57, // 112: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
-	59, // 113: reweave.v1.Admin.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
-	95, // [95:114] is the sub-list for method output_type
-	76, // [76:95] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	45, // 38: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
+	49, // 39: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
+	51, // 40: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
+	68, // 41: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
+	43, // 42: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
+	42, // 43: reweave.v1.NodeStatus.cluster_reports:type_name -> reweave.v1.ReportsSince
+	41, // 44: reweave.v1.NodeStatus.troubled_meters:type_name -> reweave.v1.TroubledMeter
+	40, // 45: reweave.v1.NodeStatus.second_pass:type_name -> reweave.v1.SecondPassStatus
+	39, // 46: reweave.v1.NodeStatus.backlog:type_name -> reweave.v1.BacklogStatus
+	72, // 47: reweave.v1.NodeStatus.forwarders:type_name -> reweave.v1.Forwarder
+	1,  // 48: reweave.v1.Relief.cause:type_name -> reweave.v1.Resource
+	36, // 49: reweave.v1.Pace.relief:type_name -> reweave.v1.Relief
+	36, // 50: reweave.v1.SlowNode.relief:type_name -> reweave.v1.Relief
+	73, // 51: reweave.v1.TroubledMeter.reason:type_name -> reweave.v1.Reason
+	44, // 52: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
+	47, // 53: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
+	48, // 54: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
+	46, // 55: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
+	74, // 56: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
+	64, // 57: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
+	15, // 58: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
+	75, // 59: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
+	76, // 60: reweave.v1.StationStatus.spool:type_name -> reweave.v1.Spool
+	77, // 61: reweave.v1.StationStatus.resending:type_name -> reweave.v1.Resending
+	50, // 62: reweave.v1.StationStatus.recent:type_name -> reweave.v1.RecentReports
+	65, // 63: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
+	78, // 64: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
+	56, // 65: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
+	79, // 66: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
+	55, // 67: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
+	54, // 68: reweave.v1.TopologyChange.recover:type_name -> reweave.v1.RecoveryStep
+	80, // 69: reweave.v1.TopologyChange.set_backups:type_name -> reweave.v1.Backups
+	80, // 70: reweave.v1.TopologyChange.backed_up:type_name -> reweave.v1.Backups
+	53, // 71: reweave.v1.TopologyChange.alarms:type_name -> reweave.v1.AlarmChange
+	81, // 72: reweave.v1.AlarmChange.set:type_name -> reweave.v1.Threshold
+	82, // 73: reweave.v1.AlarmChange.acknowledge:type_name -> reweave.v1.Acknowledgement
+	82, // 74: reweave.v1.AlarmChange.withdraw:type_name -> reweave.v1.Acknowledgement
+	83, // 75: reweave.v1.RecoveryStep.imported:type_name -> reweave.v1.NamedCount
+	78, // 76: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
+	10, // 77: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
+	12, // 78: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
+	12, // 79: reweave.v1.Admin.ConfigureMeters:input_type -> reweave.v1.PutMetersRequest
+	16, // 80: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
+	16, // 81: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
+	21, // 82: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
+	5,  // 83: reweave.v1.Admin.FindMeters:input_type -> reweave.v1.FindMetersRequest
+	6,  // 84: reweave.v1.Admin.GetLabels:input_type -> reweave.v1.GetLabelsRequest
+	26, // 85: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
+	28, // 86: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
+	84, // 87: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
+	30, // 88: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
+	18, // 89: reweave.v1.Admin.ListKept:input_type -> reweave.v1.ListKeptRequest
+	85, // 90: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
+	33, // 91: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
+	52, // 92: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
+	61, // 93: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
+	57, // 94: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
+	59, // 95: reweave.v1.Admin.DiscardSetAside:input_type -> reweave.v1.DiscardSetAsideRequest
+	11, // 96: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
+	13, // 97: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
+	4,  // 98: reweave.v1.Admin.ConfigureMeters:output_type -> reweave.v1.ConfigureMetersResponse
+	17, // 99: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
+	17, // 100: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
+	22, // 101: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
+	8,  // 102: reweave.v1.Admin.FindMeters:output_type -> reweave.v1.FoundMeters
+	7,  // 103: reweave.v1.Admin.GetLabels:output_type -> reweave.v1.MeterLabels
+	27, // 104: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
+	29, // 105: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
+	86, // 106: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
+	31, // 107: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
+	19, // 108: reweave.v1.Admin.ListKept:output_type -> reweave.v1.KeptPage
+	87, // 109: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
+	34, // 110: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
+	71, // 111: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
+	62, // 112: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
+	58, // 113: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
+	60, // 114: reweave.v1.Admin.DiscardSetAside:output_type -> reweave.v1.DiscardSetAsideResponse
+	96, // [96:115] is the sub-list for method output_type
+	77, // [77:96] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -6461,8 +6540,8 @@ func file_admin_proto_init() {
 	}
 	file_admin_proto_msgTypes[22].OneofWrappers = []any{}
 	file_admin_proto_msgTypes[33].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[43].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[49].OneofWrappers = []any{
+	file_admin_proto_msgTypes[44].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[50].OneofWrappers = []any{
 		(*TopologyChange_Add)(nil),
 		(*TopologyChange_Drain)(nil),
 		(*TopologyChange_Remove)(nil),
@@ -6482,7 +6561,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   62,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,6 +28,8 @@ type Signals struct {
 	// InFlight counts the reports that are admitted and not answered, and Waiting those of them that
 	// an earlier pulse sent. A slow shard adds no more than its Credit.
 	InFlight, Waiting int
+	// Lines has the backlog that waits besides.
+	Lines Lines
 	// Acked is all that was ever acknowledged, and Heard all that its stations have heard, but for a few greedy ones.
 	Acked, Heard uint64
 	// LotsClosed says that the cluster has closed some lots.
@@ -57,8 +59,9 @@ type Decision struct {
 	Limit, BacklogLimit int
 	// Allowed is how long reports may wait for their shards, and Granted how much of its pace a shard's Credit is.
 	Allowed, Granted time.Duration
-	// Load is 1 when the node has no room for more backlog.
-	Load float64
+	// BacklogWindow is the part of that which backlog may fill, and Lines is as in the Signals.
+	BacklogWindow time.Duration
+	Lines         Lines
 	// ShortOfCPU is true from Defer on, and before that if the cores are full. Putting off the packing of feeds can then spare reports a queue.
 	ShortOfCPU bool
 	// Crowding is how long live work waits, against what is usual. Over 1, work that can wait gives way.
@@ -175,6 +178,9 @@ func (c Controller) Next(s Signals) (Controller, Decision) {
 		ofReports = pressureOfRefusal
 	}
 	c.pressure = max(c.pressure-elapsed.Seconds()/levelLasts.Seconds(), ofReports, c.pressureOfSearch(s), 0)
+	if s.Lines.Wait >= longestPulse { // nobody waits for backlog, and a report costs less in a batch
+		c.pressure = max(c.pressure, float64(Batch)+0.9)
+	}
 	refusing := c.pressure > mostPressureOfQueue
 
 	if load := float64(s.InFlight); load >= usual*3/4 || refusing && c.offered > c.best { // then the queue stands at the stations
@@ -190,8 +196,9 @@ func (c Controller) Next(s Signals) (Controller, Decision) {
 	}
 
 	d := Decision{Level: min(Level(c.pressure), Refuse), Limit: int(min(limit, highestLimit)), BacklogLimit: int(min(usual, highestLimit) / 2)}
-	d.Allowed, d.ShortOfCPU, d.Load = allowed, d.Level >= Defer || c.full, c.load(s, queued)
+	d.Allowed, d.ShortOfCPU = allowed, d.Level >= Defer || c.full
 	d.Crowding = c.crowding(s, elapsed, d.Level)
+	d.BacklogWindow, d.Lines = c.window(d.Crowding), s.Lines
 	// While all shards are late, the limit and the lots must refuse first, since a credit would part a transmission's copies.
 	d.Granted = time.Duration(headroom * float64(allowed))
 	if refusing {
@@ -245,18 +252,4 @@ func (c *Controller) crowding(s Signals, elapsed time.Duration, level Level) flo
 		return max(crowding, c.pressure)
 	}
 	return crowding
-}
-
-// load is the largest of a node's measures, each against what backlog may bring it to. Those bounds lie just
-// under the level Batch, so that backlog costs live reports neither a queue nor a search.
-// Slow disks and links make a queue with no load at all, so more is allowed while most reports are live.
-func (c *Controller) load(s Signals, queued float64) float64 {
-	const shortQueue, longQueue, searchWait = 80 * time.Millisecond, 300 * time.Millisecond, 120 * time.Millisecond
-	const searchUse, coreUse = 0.85, 0.85
-	live := min(c.offered/max(c.rate, 1), 1)
-	load := max(queued/(shortQueue.Seconds()+live*(longQueue-shortQueue).Seconds()), s.SearchWait.Seconds()/searchWait.Seconds(), c.searchUse/searchUse)
-	if s.Cores > 0 {
-		load = max(load, c.cores/float64(s.Cores)/coreUse)
-	}
-	return load
 }

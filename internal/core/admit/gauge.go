@@ -19,7 +19,7 @@ func (g *Gauge) Update(s Signals) {
 	var d Decision
 	s.Refused, s.Heard = g.refused.Swap(false), g.heard.Load()
 	g.controller, d = g.controller.Next(s)
-	d.SpareShare = g.Spare.update(s.Now, d.Crowding > 1, s.Cores)
+	d.SpareShare = g.Spare.update(s.Now, d.Crowding > 1, s.Lines.Wait >= longestPulse, s.Cores)
 	g.decision.Store(&d)
 	g.load.Store(int64(s.InFlight))
 }
@@ -45,7 +45,7 @@ func (g *Gauge) Hear(reports, own, streams int) {
 func (g *Gauge) Allows(own, streams int, backlog bool) bool {
 	load, d := int(g.load.Load()), g.decision.Load()
 	if backlog {
-		return load < d.BacklogLimit
+		return load < d.BacklogLimit && d.Lines.Waiting < 3*d.BacklogLimit
 	}
 	allowed := Quota[int]{Limit: 2 * d.Limit, Used: load}.Allows(own * streams)
 	if !allowed {

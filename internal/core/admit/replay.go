@@ -29,7 +29,7 @@ const Never = time.Duration(math.MaxInt64)
 
 // Word is what a node tells its peers after each round.
 type Word struct {
-	// Load is its Decision's.
+	// Load is its Decision's Crowding.
 	Load float64
 	// Afforded is how far its rate can soon take its stations, and Pack how far most of them can soon follow.
 	Afforded, Pack time.Duration
@@ -55,23 +55,24 @@ const (
 
 // Replay paces one node's stations. The zero value has granted nothing.
 type Replay struct {
-	rate, used float64 // reports a second: allowed, and lately granted
-	load       float64
+	rate, served float64 // reports a second: allowed, and lately sent on from the node's lines
+	sent         uint64
+	load         float64
 }
 
 // Round gives the stations their turns for the time that has elapsed.
-func (r *Replay) Round(elapsed time.Duration, load float64, stations []*Backlog, peers []Word) Word {
+func (r *Replay) Round(elapsed time.Duration, load float64, lines Lines, stations []*Backlog, peers []Word) Word {
 	word, afforded := Word{load, Never, Never}, Never
 	if len(stations) == 0 {
-		*r = Replay{}
+		*r = Replay{sent: lines.Sent}
 		return word
 	}
 	var packs []time.Duration
 	for _, peer := range peers {
 		load, afforded, packs = max(load, peer.Load), min(afforded, peer.Afforded), append(packs, peer.Pack)
 	}
+	r.adjust(max(elapsed, time.Millisecond).Seconds(), load, lines)
 	elapsed = min(max(elapsed, time.Millisecond), wordLasts)
-	r.adjust(elapsed.Seconds(), load)
 	budget := r.rate * elapsed.Seconds()
 	granted := relieve(stations, elapsed, budget/2)
 
@@ -83,25 +84,19 @@ func (r *Replay) Round(elapsed time.Duration, load float64, stations []*Backlog,
 	limits := reaches(stations, elapsed, holds(stations, elapsed, packs))
 	afforded = min(afforded, afford(stations, limits, budget-granted))
 	for i, b := range stations {
-		granted += b.grant(min(limits[i], afforded))
+		b.grant(min(limits[i], afforded))
 	}
-	r.used += (granted/elapsed.Seconds() - r.used) * elapsed.Seconds() / wordLasts.Seconds()
 	return word
 }
 
-// adjust moves the rate towards that at which the busiest node's load is 1. It never
-// lets it get far beyond what is used, since that has not been shown to be safe.
-func (r *Replay) adjust(seconds, load float64) {
-	const gain, loss, untried = 1, 1.5, 1.5 // the first two in e-folds a second, for each 1 of load
-	r.load += (min(load, 3) - r.load) * seconds / wordLasts.Seconds()
-	if r.rate = cmp.Or(r.rate, firstRate); r.load > 1 {
-		r.rate *= math.Exp(loss * (1 - r.load) * seconds)
-	} else if r.rate < max(untried*r.used, firstRate) {
-		r.rate *= math.Exp(gain * (1 - r.load) * seconds)
-	} else {
-		r.rate *= math.Exp(-gain * seconds)
-	}
-	r.rate = max(r.rate, leastRate)
+// adjust sets the rate a little over what the lines are served while they are short, and under it while they are long or any node is crowded.
+// A turn takes half a second to bring its reports, so a rate that sought the cluster's pace by itself would swing.
+func (r *Replay) adjust(seconds, crowding float64, lines Lines) {
+	const gain, servedLasts = 0.45, 0.5 // in e-folds for each 1 of load, and in seconds
+	r.served += (float64(lines.Sent-r.sent)/seconds - r.served) * min(seconds/servedLasts, 1)
+	r.load += (min(crowding, 3) - r.load) * min(seconds/wordLasts.Seconds(), 1)
+	load := max(2*r.load-1, lines.Wait.Seconds()/usualLine.Seconds())
+	r.rate, r.sent = max(r.served*math.Exp(gain*(1-load)), firstRate*(1-load), leastRate), lines.Sent
 }
 
 // relieve gives the fullest spools a turn of their own, and returns how many reports that is.

@@ -22,13 +22,13 @@ func newSpooler(node int, perSecond float64, outage time.Duration) *spooler {
 	return &spooler{Backlog{Next: -outage, Apart: time.Duration(float64(time.Second) / perSecond), Granted: before}, node, 300, [2]time.Duration{before, before}}
 }
 
-// replaying is three nodes that share all work evenly, and hear each other a round late.
+// replaying is three nodes that hear each other a round late. They serve their lines by their lengths, as far as they have room.
 type replaying struct {
 	stations []*spooler
 	room     float64 // reports a second
 	nodes    [3]Replay
 	words    []Word
-	load     float64
+	lines    [3]Lines
 }
 
 func unevenFleet(seed uint64, outage time.Duration, timesLive float64) *replaying {
@@ -44,10 +44,10 @@ func unevenFleet(seed uint64, outage time.Duration, timesLive float64) *replayin
 func (c *replaying) run(most time.Duration, each func()) (took time.Duration) {
 	for ; took < most; took += round {
 		var asking [3][]*Backlog
-		sent := 0
 		for _, s := range c.stations {
 			for n := 0; n < s.uplink && s.Next <= min(s.turns[0], -1); n++ {
-				s.Next, sent = s.Next+s.Apart, sent+1
+				s.Next += s.Apart
+				c.lines[s.node].Waiting++
 			}
 			s.turns = [2]time.Duration{s.turns[1], s.Granted}
 			if s.Reports = int(min((s.Apart-1-s.Next)/s.Apart, 1536)); s.Reports > 0 {
@@ -57,14 +57,19 @@ func (c *replaying) run(most time.Duration, each func()) (took time.Duration) {
 		if len(slices.Concat(asking[:]...)) == 0 {
 			break
 		}
-		c.load = 0.3 + 0.7*float64(sent)/round.Seconds()/c.room
+		waiting := float64(c.lines[0].Waiting + c.lines[1].Waiting + c.lines[2].Waiting)
+		for i := range c.lines {
+			l := &c.lines[i]
+			sent := int(float64(l.Waiting) * min(1, c.room*round.Seconds()/max(waiting, 1)))
+			l.Waiting, l.Sent, l.Wait = l.Waiting-sent, l.Sent+uint64(sent), max(0, time.Duration(waiting/c.room*float64(time.Second))-round)
+		}
 		var words []Word
 		for i := range c.nodes {
 			var peers []Word
 			if c.words != nil {
 				peers = slices.Delete(slices.Clone(c.words), i, i+1)
 			}
-			words = append(words, c.nodes[i].Round(round, c.load, asking[i], peers))
+			words = append(words, c.nodes[i].Round(round, 0, c.lines[i], asking[i], peers))
 		}
 		c.words = words
 		each()
@@ -86,14 +91,13 @@ func TestStationsReplayTheSameSecondsAsFastAsTheClusterHasRoom(t *testing.T) {
 	for seed, timesLive := range []float64{3, 8, 1000} {
 		c := unevenFleet(uint64(seed), outage, timesLive)
 		var widest time.Duration
-		var load, highest float64
+		var longest time.Duration
 		took := c.run(outage, func() {
-			load += (c.load - load) / 5
-			widest, highest = max(widest, spread(c.stations)), max(highest, load)
+			widest, longest = max(widest, spread(c.stations)), max(longest, c.lines[0].Wait)
 		})
 		least := outage.Seconds() / min(timesLive, StationPace/170.0)
-		if took.Seconds() > 1.1*least || widest > 6*time.Second || highest > 1.15 {
-			t.Errorf("with room for %.0f times live it took %v, and need take %.0f s. Stations were %v apart, and the load reached %.2f", timesLive, took, least, widest, highest)
+		if took.Seconds() > 1.1*least || widest > 6*time.Second || longest > LongestLine {
+			t.Errorf("with room for %.0f times live it took %v, and need take %.0f s. Stations were %v apart, and backlog waited %v", timesLive, took, least, widest, longest)
 		}
 	}
 }
@@ -134,7 +138,7 @@ func TestBacklogYieldsWithinSecondsWhenRoomShrinks(t *testing.T) {
 	c := unevenFleet(1, time.Hour, 8)
 	c.run(30*time.Second, func() {})
 	c.room /= 3
-	if c.run(3*time.Second, func() {}); c.load > 1.2 {
-		t.Errorf("the load is still %.2f", c.load)
+	if c.run(3*time.Second, func() {}); c.lines[0].Wait > LongestLine {
+		t.Errorf("backlog still waits %v", c.lines[0].Wait)
 	}
 }

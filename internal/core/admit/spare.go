@@ -15,10 +15,11 @@ const (
 	Rebuild Work = iota
 	// Index enters senders in the index, without which live reports are recovered less often.
 	Index
+	// Reader serves a consumer that is far behind. The stations' backlog comes next in the order. It needs no account,
+	// since it takes all that is left, and the budget shrinks to make way for it.
+	Reader
 	// Packing compresses the feeds that were written plain in a hurry.
 	Packing
-	// Reader serves a consumer that is far behind.
-	Reader
 	// SecondPass reads and searches unexplained reports again.
 	SecondPass
 	// Backup is any copy for an operator, such as an export.
@@ -32,11 +33,11 @@ const (
 )
 
 func (w Work) String() string {
-	return [Works]string{"rebuild", "index", "packing", "reader", "second_pass", "backup", "fit", "scrub"}[w]
+	return [Works]string{"rebuild", "index", "reader", "packing", "second_pass", "backup", "fit", "scrub"}[w]
 }
 
 // The kinds that want time divide it by these weights. So an early one gets the most, and none gets nothing.
-var weights = [Works]float64{Rebuild: 16, Index: 8, Packing: 4, Reader: 4, SecondPass: 2, Backup: 2, Fit: 1, Scrub: 1}
+var weights = [Works]float64{Rebuild: 16, Index: 8, Reader: 4, Packing: 4, SecondPass: 2, Backup: 2, Fit: 1, Scrub: 1}
 
 // The budget follows how long live work waits. The cores' use is no guide, since a node at half of its capacity uses most of them.
 // It halves in each spareHalves while that wait is longer than usual, from what was really used, and otherwise grows by all the cores in spareReturns.
@@ -47,6 +48,8 @@ const (
 	// Nothing starves, since it always has leastSpare of the cores. Work is timed by the clock, with its
 	// waits for a core or the disk, so at mostSpare it is not held up at all.
 	leastSpare, mostSpare = 0.05, 4.0
+	// While backlog waits, the budget is besideBacklog if a kind that goes before it has worked within wantedFor, and otherwise the least.
+	besideBacklog, wantedFor = 0.5, time.Second
 	// A kind saves what it does not use for savedFor, and one piece of work costs it at most dearestPiece.
 	savedFor, dearestPiece = 20 * time.Millisecond, 2 * time.Second
 )
@@ -56,6 +59,7 @@ const (
 type Spare struct {
 	mu                  sync.Mutex
 	updatedAt, earnedAt time.Duration
+	wantedUntil         time.Duration // by a kind that goes before backlog
 	cores               int
 	withheld            float64 // of mostSpare
 	used                float64 // of the cores, lately
@@ -69,7 +73,9 @@ func (s *Spare) Book(now time.Duration, w Work, worked time.Duration) {
 	defer s.mu.Unlock()
 	s.earn(now)
 	worked = min(worked, dearestPiece)
-	s.balance[w] -= worked
+	if s.balance[w] -= worked; w <= Reader {
+		s.wantedUntil = now + wantedFor
+	}
 	s.spent[w] += worked
 	s.spentSinceUpdate += worked
 }
@@ -117,8 +123,8 @@ func (s *Spare) earn(now time.Duration) {
 	}
 }
 
-// update takes whether live work waits longer than usual, and returns the share of the cores that is granted from now on.
-func (s *Spare) update(now time.Duration, crowded bool, cores int) float64 {
+// update takes whether live work waits longer than usual, and whether backlog waits. It returns the share of the cores that is granted from now on.
+func (s *Spare) update(now time.Duration, crowded, backlog bool, cores int) float64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.earn(now)
@@ -132,6 +138,11 @@ func (s *Spare) update(now time.Duration, crowded bool, cores int) float64 {
 		share = max(min(share, s.used)*(1-step/2), leastSpare)
 	} else {
 		share = min(share+elapsed.Seconds()/spareReturns.Seconds(), mostSpare)
+	}
+	if backlog && now < s.wantedUntil {
+		share = min(share, besideBacklog)
+	} else if backlog {
+		share = leastSpare
 	}
 	s.updatedAt, s.spentSinceUpdate, s.cores, s.withheld = now, 0, cores, mostSpare-share
 	return share

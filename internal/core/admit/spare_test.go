@@ -12,7 +12,7 @@ func share(s *Spare, lasts time.Duration, kinds []Work, left float64) (parts [Wo
 	used, turn := 0.0, 0
 	for now, end := s.earnedAt, s.earnedAt+lasts; now < end; now += piece {
 		if now%pulse == 0 {
-			s.update(now, used > left, 1)
+			s.update(now, used > left, false, 1)
 		}
 		used -= used * piece.Seconds() / 0.4 // the wait is a mean too
 		for range kinds {
@@ -54,7 +54,7 @@ func TestScarceTimeIsDividedInTheKindsOrder(t *testing.T) {
 
 func TestALongPieceHoldsUpNoOtherKind(t *testing.T) {
 	var s Spare
-	s.update(pulse, true, 1) // which leaves a twentieth of a core
+	s.update(pulse, true, false, 1) // which leaves a twentieth of a core
 	s.Book(pulse, Fit, time.Hour)
 	s.Book(pulse, Reader, 2*time.Millisecond)
 	if s.Wait(3*pulse, Reader) > 0 || s.Wait(10*time.Second, Fit) == 0 || s.Wait(time.Minute, Fit) > 0 {
@@ -74,6 +74,20 @@ func TestADiskThatSlowsDownTakesSpareTimeAwayAndOneThatIsSlowByNatureDoesNot(t *
 		}
 		if share := g.Decision().SpareShare; share > 1 != c.spare {
 			t.Errorf("after %v of waits of %v, the share is %.2f", c.lasts, c.wait, share)
+		}
+	}
+}
+
+func TestBacklogHasItsPlaceInTheOrder(t *testing.T) {
+	for w := range Works {
+		var s Spare
+		var share float64
+		for now := pulse; now < 5*time.Second; now += pulse {
+			s.Book(now, w, time.Microsecond)
+			share = s.update(now, false, true, 1)
+		}
+		if first := w == Rebuild || w == Index || w == Reader; first && share != besideBacklog || !first && share != leastSpare {
+			t.Errorf("beside a backlog, %v has %.2f of the cores", w, share)
 		}
 	}
 }

@@ -1,11 +1,38 @@
 package health
 
 import (
+	"fmt"
 	"time"
+
+	"github.com/dustin/go-humanize/english"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/trend"
 )
+
+// Backlog describes the stations that are sending their spools.
+type Backlog struct {
+	Stations uint32 `json:"stations"`
+	// OldestS is the age of the oldest report that is still to come.
+	OldestS float64 `json:"oldest_s"`
+	// GoneInS is when nine in ten of the stations will have sent all, at their pace so far. It is absent while that is unknown.
+	GoneInS float64 `json:"gone_in_s,omitzero"`
+}
+
+func (b *Backlog) add(node *api.BacklogStatus) {
+	*b = Backlog{b.Stations + node.GetStations(), max(b.OldestS, node.GetOldestS()), max(b.GoneInS, node.GetGoneInS())}
+}
+
+func (b Backlog) row() string {
+	if b.Stations == 0 {
+		return ""
+	}
+	row := fmt.Sprintf("Backlog\t%s, the oldest report from %v ago", english.Plural(int(b.Stations), "station", ""), inSeconds(b.OldestS))
+	if b.GoneInS > 0 {
+		row += fmt.Sprintf(", gone in about %v", max(inSeconds(b.GoneInS), time.Second))
+	}
+	return row + "\n"
+}
 
 // backlog says what may still bring the readings that are missing.
 type backlog struct {

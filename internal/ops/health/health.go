@@ -51,6 +51,8 @@ type Report struct {
 	FaultyStations []StationFault `json:"faulty_stations,omitempty"`
 	// SecondPass is zero until the cluster has one.
 	SecondPass SecondPass `json:"second_pass,omitzero"`
+	// Backlog is zero unless stations are sending their spools.
+	Backlog Backlog `json:"backlog,omitzero"`
 	// Spools are those of the stations whose agents have told of them in the last day.
 	Spools Spools `json:"spools,omitempty"`
 	// Unadmitted are the credentials that have connected lately, and are refused since a restore or an accepted loss.
@@ -111,6 +113,7 @@ func Assess(status *api.ClusterStatus, now time.Time) Report {
 	for _, s := range status.Nodes {
 		r.Nodes = append(r.Nodes, nodeOf(s, status.Topology))
 		r.SecondPass.add(s.SecondPass)
+		r.Backlog.add(s.Backlog)
 		r.noteRisk(s)
 	}
 	slices.SortFunc(r.Nodes, func(a, b Node) int { return cmp.Compare(a.ID, b.ID) })

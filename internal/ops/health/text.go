@@ -90,7 +90,7 @@ func (r Report) String() string {
 	if p := r.SecondPass; p.ReachS > 0 {
 		fmt.Fprintf(w, "Second pass\treaches back %s, %d owed\n", inSeconds(p.ReachS), p.Owed)
 	}
-	fmt.Fprint(w, r.Spools.row())
+	fmt.Fprint(w, r.Backlog.row()+r.Spools.row())
 	if r.Shards.Sealed > 0 {
 		fmt.Fprintf(w, "Shards\t%d live, and %d that have been split\n", r.Shards.Live, r.Shards.Sealed)
 	}

@@ -127,7 +127,7 @@ func (n *Node) Status(r *api.StatusRequest) *api.NodeStatus {
 	s.CpuS, s.ResidentBytes = usage()
 	s.Pace = n.pace()
 	s.ReadersMissingSplits, s.Forwarders, s.SpareMemoryBytes = n.ReadersMissingSplits(), n.Forwarders(), n.SpareMemory()
-	s.HistoryIndexing, s.SecondPass = n.Historian.Indexing(), n.SecondPass.Status()
+	s.HistoryIndexing, s.SecondPass, s.Backlog = n.Historian.Indexing(), n.SecondPass.Status(), n.Intake.Backlog()
 	for h := range n.Replicas.All() {
 		s.Replicas = append(s.Replicas, h.Status())
 	}

@@ -110,7 +110,7 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 			cost := st.recent.cost(r.Frame, now, rate)
 			reason = api.RefusalReason_REFUSAL_REASON_STATION_LIMIT
 			if allowance.Has(cost) {
-				if reason = taken; !in.queue(now, shards, s, kind, r, &heardAt) {
+				if reason = taken; !in.queue(now, shards, s, kind, r, &heardAt, backlog) {
 					st.refused++
 					continue
 				}
@@ -133,28 +133,37 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 }
 
 // queue takes a report, or refuses it for its shard's sake.
-func (in *Intake) queue(now time.Duration, shards *shardmap.Map, s *stream, kind record.Kind, r *api.Report, heardAt *heardTime) (queued bool) {
+func (in *Intake) queue(now time.Duration, shards *shardmap.Map, s *stream, kind record.Kind, r *api.Report, heardAt *heardTime, backlog bool) (queued bool) {
 	key := kind.Key(r)
 	number := shards.OfKey(key)
 	box := &in.outboxes[number]
 	box.mu.Lock()
 	defer box.mu.Unlock()
+	ahead := box.inFlight
+	if backlog {
+		ahead += box.line.reports
+	}
 	switch {
 	case box.shut:
 		box.refuse(now, number, sender{s, r.Id, key}, api.RefusalReason_REFUSAL_REASON_RECOVERING)
 		return false
-	case in.Door() == fitness.Shut, !box.credit.Take(s, box.inFlight):
+	case in.Door() == fitness.Shut, !box.credit.Take(s, ahead):
 		box.refuse(now, number, sender{s, r.Id, key}, api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE)
 		return false
 	}
-	box.add(sender{s, r.Id, key}, heardAt.zeroMs)
-	start := len(box.reports)
-	box.reports = kind.AppendReport(box.reports, r, s.station.eui, heardAt.unixMs())
+	reports := &box.reports
+	if backlog {
+		reports = box.line.add(now, sender{s, r.Id, key}, heardAt.zeroMs)
+	} else {
+		box.add(sender{s, r.Id, key}, heardAt.zeroMs)
+	}
+	start := len(*reports)
+	*reports = kind.AppendReport(*reports, r, s.station.eui, heardAt.unixMs())
 	if heardAt.uncertain() {
-		record.Report(box.reports[start:]).DoubtTime()
+		record.Report((*reports)[start:]).DoubtTime()
 	}
 	if kind.Damaged && heardAt.late() {
-		record.Report(box.reports[start:]).MarkLate()
+		record.Report((*reports)[start:]).MarkLate()
 	}
 	return true
 }

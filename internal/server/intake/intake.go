@@ -73,7 +73,8 @@ type Intake struct {
 	pollers  pollers
 	answered chan struct{}
 	pauses   loop.Pauses
-	// gatheredAt and pausesThen belong to Gather.
+	// These three belong to Gather.
+	lines      admit.Lines
 	gatheredAt time.Duration
 	pausesThen int
 	rouse      atomic.Pointer[func()]
@@ -180,10 +181,11 @@ func (in *Intake) Gather() (count int) {
 	}
 	defer settle()
 	shards, decision, inFlight, heldBack := in.cfg.Shards(), in.Decision(), 0, 0
-	in.awaited = in.awaited[:0]
+	in.awaited, in.lines = in.awaited[:0], admit.Lines{Sent: in.lines.Sent}
 	for _, number := range shards.All() {
 		box := &in.outboxes[number]
 		box.mu.Lock()
+		box.topUp(now, &decision, &in.lines)
 		reports, senders, zeroMs := box.reports, box.senders, box.zeroMs
 		inFlight += box.inFlight
 		if in.cfg.Leader != nil {
@@ -231,6 +233,7 @@ func (in *Intake) Gather() (count int) {
 			reports = reports[size:]
 		}
 	}
+	in.lines.Wait /= time.Duration(len(shards.Live()))
 	in.control(now, inFlight, inFlight-count+heldBack)
 	in.inviteBack(now, in.awaited, inFlight, &decision)
 	return count

@@ -21,6 +21,7 @@ type outbox struct {
 	// zeroMs is the time of day at which the monotonic clock began. If that has been set, it is the earliest that dated any of the reports.
 	zeroMs int64
 
+	line    line
 	credit  admit.Credit[*stream]
 	sentAt  []time.Duration // of each request that has no answer, oldest first
 	waiting waitingList

@@ -32,7 +32,7 @@ func (in *Intake) Level() admit.Level { return in.gauge.Decision().Level }
 // control shows the controller this pulse's load.
 func (in *Intake) control(now time.Duration, inFlight, waiting int) {
 	s := admit.Signals{
-		Now: now, InFlight: inFlight, Waiting: waiting,
+		Now: now, InFlight: inFlight, Waiting: waiting, Lines: in.lines,
 		Acked: in.acked.Load(), LotsClosed: in.closedLots.Load() > 0, RoundTrip: time.Duration(in.roundTrip.Load()),
 	}
 	if in.cfg.AddSignals != nil {

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -12,6 +13,8 @@ type turns struct {
 	backlog admit.Backlog
 	// begun counts how often the station has begun afresh, or gone back to older reports.
 	begun int
+	// The last time was at begunAt, from a report that was heard at begunFrom.
+	begunAt, begunFrom time.Duration
 	// The station's clock was at clockMs when its last Backlog was read. That is 0 once it has been told.
 	clockMs uint32
 	readAt  time.Duration
@@ -34,7 +37,7 @@ func (s *stream) askTurns(now time.Duration, told *api.Backlog) {
 	t := &s.turns
 	if b.Granted = t.backlog.Granted; t.backlog.Reports == 0 || b.Next < t.backlog.Next-wayIn {
 		b.Granted = b.Next - wayIn
-		t.begun++
+		t.begun, t.begunAt, t.begunFrom = t.begun+1, now, b.Next
 	}
 	t.backlog, t.clockMs, t.readAt = b, told.ClockMs, now
 	s.intake.turnsAsked.Store(true)
@@ -70,7 +73,8 @@ func (in *Intake) GiveTurns(elapsed time.Duration, peers []admit.Word) admit.Wor
 			s.mu.Unlock()
 		}
 	}
-	word, now := in.replay.Round(elapsed, in.Decision().Load, backlogs, peers), in.now()
+	d := in.Decision()
+	word, now := in.replay.Round(elapsed, d.Crowding, d.Lines, backlogs, peers), in.now()
 	for _, a := range all {
 		a.mu.Lock()
 		if b, granted := &a.turns.backlog, a.was.backlog.Granted; a.turns.begun == a.was.begun && granted > b.Granted {
@@ -85,4 +89,36 @@ func (in *Intake) GiveTurns(elapsed time.Duration, peers []admit.Word) admit.Wor
 		in.arrived() // an idle node sends receipts only once it is roused
 	}
 	return word
+}
+
+// goneIn estimates how soon the station will have sent all, or returns admit.Never. All that it has heard since it began has gone live.
+func (t *turns) goneIn(now time.Duration) time.Duration {
+	const paceKnownAfter = 5 * time.Second
+	took, sent, left := now-t.begunAt, t.backlog.Next-t.begunFrom, max(t.begunAt-t.backlog.Next, time.Second)
+	if took < paceKnownAfter || sent < time.Second {
+		return admit.Never
+	}
+	return time.Duration(min(float64(left)*took.Seconds()/sent.Seconds(), float64(admit.Never/2)))
+}
+
+// Backlog describes the stations that have some, and returns nil if none has.
+func (in *Intake) Backlog() *api.BacklogStatus {
+	var oldest time.Duration
+	var goneIn []time.Duration
+	now := in.now()
+	for _, s := range *in.streams.Load() {
+		s.mu.Lock()
+		if t := &s.turns; t.backlog.Reports > 0 {
+			oldest, goneIn = max(oldest, now-t.backlog.Next), append(goneIn, t.goneIn(now))
+		}
+		s.mu.Unlock()
+	}
+	if len(goneIn) == 0 {
+		return nil
+	}
+	status := &api.BacklogStatus{Stations: uint32(len(goneIn)), OldestS: oldest.Seconds()}
+	if slices.Sort(goneIn); goneIn[len(goneIn)*9/10] != admit.Never {
+		status.GoneInS = goneIn[len(goneIn)*9/10].Seconds()
+	}
+	return status
 }

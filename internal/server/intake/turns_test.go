@@ -49,3 +49,18 @@ func TestNewerBacklogWaitsWhileOlderTakesAllTheRoom(t *testing.T) {
 		t.Error("it has none though its spool is full")
 	}
 }
+
+func TestANodeSaysWhenABacklogWillBeGone(t *testing.T) {
+	r := newUnevenRig(t, 10)
+	for elapsed := time.Duration(0); elapsed <= 2*time.Minute; elapsed, r.clock.now = elapsed+time.Second, r.clock.now+time.Second {
+		if status := r.Backlog(); elapsed == 0 && status != nil || elapsed == time.Second && status.GoneInS != 0 {
+			t.Errorf("after %v it says %v", elapsed, status)
+		}
+		for _, s := range r.streams { // an hour, at ten times the pace at which it was heard
+			r.admit(s, &api.ReportBatch{Backlog: &api.Backlog{Reports: 1000, WaitedMs: uint64((time.Hour - 9*elapsed).Milliseconds()), ApartUs: 20e3}})
+		}
+	}
+	if got := r.Backlog(); got.Stations != 10 || math.Abs(got.GoneInS-240) > 5 || math.Abs(got.OldestS-2520) > 5 {
+		t.Errorf("it says %v", got)
+	}
+}
