@@ -88,7 +88,7 @@ func (rv *reviews) fitted(before, after showing, growing bool) {
 	switch {
 	case before.strange > mostStrange && !growing:
 		rv.owed = fitsAfterChange
-	case before.bits-after.bits <= worthBits && rv.owed == 0:
+	case rv.owed == 0 && (before.bits-after.bits <= worthBits || before.strange > 0.99): // or the first, which had no older rows to blur it
 		rv.known = &after
 	}
 }
