@@ -77,11 +77,22 @@ func (l look) cost(v *view) (cost int) {
 // randomCost is a view's cost under the look of random readings, with the benefit
 // of the doubt for every layout.
 func randomCost(v *view) int {
-	bits := 8*v.n + 16
+	cost := 8*v.n + 16
 	if v.lastGap() > 0 {
-		for i, a := range v.activity() {
-			bits += 7 - 6*int(a>>1) + 8*int(min(v.steps()[i], 1))
-		}
+		cost += 7*v.n - 6*countBytes(v.activity(), 2) + 8*countBytes(v.steps(), 0xff)
 	}
-	return costUnit * bits
+	return costUnit * cost
+}
+
+// countBytes returns how many bytes have any of some bits.
+func countBytes(data []byte, some byte) (count int) {
+	const ones, low7 = 0x0101010101010101, 0x7f7f7f7f7f7f7f7f
+	for ; len(data) >= 8; data = data[8:] {
+		x := le.Uint64(data) & (ones * uint64(some))
+		count += int((x&low7 + low7 | x) >> 7 & ones * ones >> 56)
+	}
+	for _, b := range data {
+		count += int(min(b&some, 1))
+	}
+	return count
 }

@@ -45,6 +45,9 @@ func (s *State) SurveyOverdue(o *stats.Overdue) bool { return s.accounts.Schedul
 // Worst surveys some more sessions, and returns the worst-served that it knows of, in order. Call it every second, on every replica.
 func Worst(s *State) []*api.MeterTrouble { return s.accounts.Overview.Worst() }
 
+// StandByForWorst takes its place on a follower.
+func StandByForWorst(s *State) []*api.MeterTrouble { return s.accounts.Overview.StandBy() }
+
 // Kept returns how the kept frames stand.
 func (s *State) Kept() kept.Summary { return s.kept.Summary(s.clock) }
 

@@ -33,6 +33,7 @@ type summary struct {
 	needed      uint64 // it never falls, and may be ahead of the state
 	hold        seenHold
 	current     bool
+	led         bool          // by this node
 	commitWait  time.Duration // see term.commitWait
 	prefixes    repair.Prefixes
 	bytesToCome uint64 // see shard.BytesToCome
@@ -94,8 +95,13 @@ func (s *Shard) summarize() {
 		s.term.order.Forget(env.ticketClock())
 		s.term.diskFull = env.diskFullFor(*s.members.Load())
 	}
-	if now.worst = was.worst; newSecond {
+	switch now.worst, now.led = was.worst, s.term != nil; {
+	case now.led && (newSecond || !was.led):
 		now.worst = shard.Worst(s.state)
+	case newSecond:
+		now.worst = shard.StandByForWorst(s.state)
+	}
+	if newSecond {
 		s.state.ShrinkToFit()
 	}
 	if now.showsImport(s.summary.Load()) {

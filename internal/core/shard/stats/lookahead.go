@@ -69,18 +69,21 @@ func (l *Lookahead) Second(as *Accounts, p *table.Prefetch) {
 	for _, key := range l.stations {
 		p.AddRowsOf(as.stations.Table, key)
 	}
+	var watches, rescues uint64
 	for _, reading := range l.readings {
 		m := record.Session(as.sessions.Rows.At(reading.row))
 		key := keyOf(m.ID(), reading.fcnt)
 		if as.cleanly.prefetch(p, m.ID()); reading.confirmed {
-			as.Retries.watches.prefetchHead(p, key)
+			as.Retries.watches.prefetchPush(p, key, watches)
+			watches++
 		}
 		if reading.fcnt > m.Next() {
-			as.losses.prefetchHead(p, keyOf(m.ID(), 0))
+			as.losses.prefetchPush(p, keyOf(m.ID(), 0), 0)
 		}
 		if reading.rebuilt {
-			as.rescues.prefetchHead(p, key)
+			as.rescues.prefetchPush(p, key, rescues)
 			as.Ledgers.Prefetch(p, reading.row)
+			rescues++
 		}
 	}
 	for _, c := range l.copies {

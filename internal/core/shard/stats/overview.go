@@ -135,27 +135,41 @@ func (o *Overview) read(page int, visit func(servedSession)) {
 	}
 }
 
-// Worst surveys some more sessions, and returns the worst-served current ones that it knows of, in order. Call it every second.
-func (o *Overview) Worst() (meters []*api.MeterTrouble) {
+// survey forgets a few pages, and reads some more of those that are wanted.
+func (o *Overview) survey(wanted func(*pageSummary) bool) {
 	const leastPages, forgottenAfter = 64, 600 // calls, since trouble fades
 	if o.follow(); len(o.pages) == 0 {
-		return nil
+		return
 	}
 	for range len(o.pages)/forgottenAfter + 1 {
 		o.oldest = (o.oldest + 1) % len(o.pages)
 		o.pages[o.oldest].knowsWorst = false
 	}
+	for left, pages := max(leastPages, len(o.pages)/SurveyCalls+1), len(o.pages); left > 0 && pages > 0; pages-- {
+		if o.hand = (o.hand + 1) % len(o.pages); wanted(&o.pages[o.hand]) {
+			o.read(o.hand, o.consider)
+			left--
+		}
+	}
+}
+
+// StandBy takes the place of Worst on a replica that nobody asks. It only keeps the pages summed up, so that Worst can take over at once. Its own list may lack some.
+func (o *Overview) StandBy() []*api.MeterTrouble {
+	return o.list(func(p *pageSummary) bool { return !p.knowsWorst })
+}
+
+// Worst surveys some more sessions, and returns the worst-served current ones that it knows of, in order. Call it every second.
+func (o *Overview) Worst() []*api.MeterTrouble {
+	return o.list(func(p *pageSummary) bool { return p.mayHaveWorse(o.lastListed()) })
+}
+
+func (o *Overview) list(wanted func(*pageSummary) bool) (meters []*api.MeterTrouble) {
 	known := o.worst
 	o.worst = nil
 	for _, s := range known {
 		o.consider(servedSession{o.serviceAt(s.row), s.row})
 	}
-	for left, pages := max(leastPages, len(o.pages)/SurveyCalls+1), len(o.pages); left > 0 && pages > 0; pages-- {
-		if o.hand = (o.hand + 1) % len(o.pages); o.pages[o.hand].mayHaveWorse(o.lastListed()) {
-			o.read(o.hand, o.consider)
-			left--
-		}
-	}
+	o.survey(wanted)
 	for _, s := range o.worst {
 		meters = append(meters, o.accounts.Trouble(s.row, new(api.MeterTrouble)))
 	}

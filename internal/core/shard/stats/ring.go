@@ -105,7 +105,14 @@ func (g *ring) prefetchHead(p *table.Prefetch, key ringKey) {
 func (g *ring) prefetchRow(p *table.Prefetch, key ringKey) {
 	if r, _, found := g.newest(key); found {
 		p.AddRow(g.Table, r)
+		table.AddValue(p, &g.older[r])
 	}
+}
+
+// prefetchPush adds what a push will write to, after so many others.
+func (g *ring) prefetchPush(p *table.Prefetch, key ringKey, after uint64) {
+	g.prefetchHead(p, key)
+	p.AddRow(g.Table, g.rowOf(g.added+after))
 }
 
 // reindex follows a load. If the rows are not those of added, which no release writes, it drops them and reports false.
