@@ -21,6 +21,8 @@ const (
 	ShortImports Rule = Seventh
 	// EarlyFrames reads version 3 of the frame, and lets a meter be registered with it.
 	EarlyFrames Rule = Seventh
+	// RescuesInRow has a session's row hold the rescues among its last 8 counters, in place of a count that nothing read.
+	RescuesInRow Rule = Seventh
 	// AlarmSettings keeps operators' thresholds and acknowledgements in the topology.
 	AlarmSettings Rule = Seventh
 	// ConformantFrames lets a meter be registered with the conformant profile, whose readings are delivered without their tags.

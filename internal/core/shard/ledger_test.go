@@ -111,7 +111,9 @@ func TestACleanCopyTakesBackItsRescueOrIsCountedAsUnchecked(t *testing.T) {
 			for _, m := range fleet {
 				r.rebuild(m, 0, 1, 100)
 			}
-			r.rebuild(fleet[0], countersLate, 1, 100)
+			if r.rebuild(fleet[0], countersLate, 1, 100); wantUnchecked > 0 {
+				r.bring(fleet[0], countersLate+8, 1, 100) // so that this rescue leaves the row, and moves the ledger on
+			}
 			r.wait(timing.Hold)
 			rescued, shards, own := tallyOf(r).Rescued-1, []*rig{r}, r
 			switch between {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/counters"
+	"fernmoor.example/reweave/internal/core/shard/stats"
 )
 
 // raiseTo takes the shard up to a level, for good, through each on the way. Load and newChild call it on an empty state.
@@ -21,6 +23,8 @@ func (p *parts) migrate() {
 		p.consumers.Exact.Begin()
 		p.sessions.ReadEarlyFrames()
 		p.kept.NoteUpgrade()
+		counters.EndRecoveries(p.counters) // for levels.RescuesInRow
+		stats.Rescued(p.accounts).BeginInRows()
 	default:
 		panic(fmt.Sprintf("a shard has no migration to level %d", p.level))
 	}

@@ -16,6 +16,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/arrivals"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/core/shard/table"
 	"fernmoor.example/reweave/internal/lab/sim"
 )
@@ -165,7 +166,9 @@ func BenchmarkStorm(b *testing.B) {
 				for round := range earlier + 1 {
 					order := l.random.Perm(meters)
 					if round == earlier {
-						models.Fit()
+						if shard == 0 {
+							models.Fit()
+						}
 						l.image, l.entries, order = imageBytes(b, l.state), nil, order[:readings]
 					}
 					for i, r := range order {
@@ -198,6 +201,9 @@ func followStorm(b *testing.B, logs []*stormLog, learner func() Learner) (took t
 			b.Fatal(err)
 		}
 		s.Capture().Release() // so that changes are tracked
+		for range stats.SurveyCalls {
+			Worst(s)
+		}
 		s.SetArrivals(arrived)
 		s.SetLearner(learner())
 		states, feeds = append(states, s), append(feeds, readings, verdicts)

@@ -81,13 +81,16 @@ func (c *Cursor) Uvarint() uint64 {
 func (c *Cursor) Uvarints(into []uint64) {
 	data, at := c.Data, 0
 	for i := range into {
-		if at+8 <= len(data) { // with no branch on its length, which no processor could foresee
-			word := le.Uint64(data[at:])
-			if ends := ^word & 0x8080808080808080; ends != 0 {
-				word &= (ends ^ (ends - 1)) & 0x7f7f7f7f7f7f7f7f
-				word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
-				word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
-				into[i], at = word&0x0fffffff|word>>32<<28, at+bits.TrailingZeros64(ends)/8+1
+		if at+3 <= len(data) {
+			switch b := (*[3]byte)(data[at:]); {
+			case b[0] < 0x80:
+				into[i], at = uint64(b[0]), at+1
+				continue
+			case b[1] < 0x80:
+				into[i], at = uint64(b[0]&0x7f)|uint64(b[1])<<7, at+2
+				continue
+			case b[2] < 0x80:
+				into[i], at = uint64(b[0]&0x7f)|uint64(b[1]&0x7f)<<7|uint64(b[2])<<14, at+3
 				continue
 			}
 		}

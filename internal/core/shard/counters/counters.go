@@ -68,6 +68,8 @@ type Sets struct {
 	limits Limits
 	live   func() uint64
 	pace   pace
+	// endedRecoveries is set from level 7 on: see recoveries.go.
+	endedRecoveries bool
 }
 
 // New returns the counters in a session table, which is empty, and of whose sessions live says how many have not ended.
@@ -83,9 +85,9 @@ func (s *Sets) SetLimits(l Limits) {
 	s.limits, s.digests.mostLatest = l, cmp.Or(l.LatestDigests, latestDigests)
 }
 
-func (v *View) at(r table.Row) window { return window{v.rows.At(r)} }
+func (v *View) at(r table.Row) window { return window{Session: v.rows.At(r)} }
 
-func (s *Sets) edit(r table.Row) window { return window{s.rows.EditVolatile(r)} }
+func (s *Sets) edit(r table.Row) window { return window{s.rows.EditVolatile(r), !s.endedRecoveries} }
 
 // State returns the state of a session's counter.
 func (v *View) State(r table.Row, fcnt uint32) State {
@@ -253,13 +255,6 @@ func (s *Sets) Register(r table.Row, counterUnknown, revived bool, clock time.Du
 func (s *Sets) Raise(r table.Row, next uint32, clock time.Duration) {
 	s.keepOpen(r, next, false, clock)
 	s.edit(r).advance(next)
-}
-
-// TakeBackRecovery says that a reading which was rebuilt has come clean after all.
-func (s *Sets) TakeBackRecovery(r table.Row) {
-	if s.at(r).Recoveries() > 0 {
-		s.edit(r).Session[record.RecoveriesAt]--
-	}
 }
 
 // Free must come before a row is freed. It drops all that is kept by the row, which a new session may get.

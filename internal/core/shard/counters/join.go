@@ -22,14 +22,14 @@ type set struct {
 }
 
 func (v *View) copyOf(r table.Row) set {
-	w := window{slices.Clone(v.rows.At(r))}
+	w := window{Session: slices.Clone(v.rows.At(r))}
 	w.takePrelude()
 	return set{w, v.belowWindow(r), v.keptOnlyOf(r)}
 }
 
 // closedBelow returns the set that a tombstone stands for.
 func closedBelow(next uint32, lastUsed bool) set {
-	w := window{make(record.Session, record.SessionBytes)}
+	w := window{Session: make(record.Session, record.SessionBytes)}
 	le.PutUint32(w.Session[record.NextAt:], next)
 	w.Set(record.LastUsed, lastUsed)
 	return set{window: w}

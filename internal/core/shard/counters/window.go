@@ -14,7 +14,10 @@ var le = binary.LittleEndian
 
 // window is the part of a set that lies in its session's row: the next counter, and a bit for each
 // of the tracked ones below it. Of the `accounted` counters below those, every closed one was delivered.
-type window struct{ record.Session }
+type window struct {
+	record.Session
+	countsRecoveries bool
+}
 
 // state reports false for a counter that lies below the window.
 func (w window) state(fcnt uint32) (_ State, known bool) {
@@ -70,8 +73,8 @@ func (w window) advance(next uint32) {
 	if w.Tracked() < record.WindowBits {
 		w.Session[record.TrackedAt] = byte(min(uint(w.Tracked())+by, record.WindowBits))
 	}
-	if next/record.WindowBits != w.Next()/record.WindowBits {
-		w.Session[record.RecoveriesAt] /= 2
+	if w.countsRecoveries && next/record.WindowBits != w.Next()/record.WindowBits {
+		*w.recoveries() /= 2
 	}
 	le.PutUint32(w.Session[record.NextAt:], next)
 }
@@ -92,8 +95,8 @@ func (w window) deliver(f *Frame) {
 	if f.FCnt < 2 {
 		w.micEnds()[f.FCnt] = f.micEnd()
 	}
-	if f.Rebuilt && w.Recoveries() < math.MaxUint8 {
-		w.Session[record.RecoveriesAt]++
+	if w.countsRecoveries && f.Rebuilt && *w.recoveries() < math.MaxUint8 {
+		*w.recoveries()++
 	}
 }
 

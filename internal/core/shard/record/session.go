@@ -12,16 +12,16 @@ import (
 // Three packages share the row. Any may read it, and each field has one that writes it.
 //
 //	package sessions      package counters                   package stats
-//	 0 address (4)         4 next counter (4)                84 last reading's day (2)
-//	 8 meter EUI (8)      24 window (16)
+//	 0 address (4)         4 next counter (4)                77 latest rescues (1)
+//	 8 meter EUI (8)      24 window (16)                     84 last reading's day (2)
 //	16 session id (8)     76 tracked (1)
-//	40 network key (16)   77 recoveries (1)
-//	56 app key (16)       78 MIC ends of counters 0, 1 (2)
-//	72 profile (1)        82 accounted (2)
-//	74 usual header (2)   86 when last heard (1)
+//	40 network key (16)   78 MIC ends of counters 0, 1 (2)
+//	56 app key (16)       82 accounted (2)
+//	72 profile (1)        86 when last heard (1)
+//	74 usual header (2)
 //	80 kind, version (2)
 //
-// They also share the flags, at 73.
+// They also share the flags, at 73. At level 6, byte 77 is a count that package counters keeps.
 type Session []byte
 
 // The places of a Session's fields, and its size.
@@ -33,12 +33,12 @@ const (
 	NwkSKeyAt   = 40
 	AppSKeyAt   = 56
 
-	ProfileAt    = 72
-	FlagsAt      = 73
-	UsualAt      = 74
-	TrackedAt    = 76
-	RecoveriesAt = 77
-	MICEndsAt    = 78
+	ProfileAt = 72
+	FlagsAt   = 73
+	UsualAt   = 74
+	TrackedAt = 76
+	RescuesAt = 77
+	MICEndsAt = 78
 
 	KindAt      = 80
 	AccountedAt = 82
@@ -217,9 +217,6 @@ func (s Session) DeliveredInWindow() int {
 	lo, hi := s.Window()
 	return bits.OnesCount64(lo) + bits.OnesCount64(hi)
 }
-
-// Recoveries returns about how many of its latest readings had to be rebuilt.
-func (s Session) Recoveries() int { return int(s[RecoveriesAt]) }
 
 // LastDay returns the day of its last reading, or 0.
 func (s Session) LastDay() uint16 { return le.Uint16(s[LastDayAt:]) }

@@ -45,6 +45,8 @@ type Accounts struct {
 	typeNames       typeNames // by owner, less one
 	typeOfKind      []namedType
 
+	rescuesInRows bool // see RescuedCounters
+
 	rescues notes
 	counted uint64 // rescues before this number have waited long enough
 	cleanly cleanDeliveries
@@ -160,8 +162,8 @@ func (as *Accounts) CountReading(r table.Row, fcnt uint32, first record.Report, 
 		as.countNextRescue()
 	}
 	as.rescues.add(m.ID(), fcnt, fcnt, o).setRescue(r, air.asPlain, clock)
-	as.Ledgers.edit(r).markRescued(fcnt)
-	as.Overview.raise(r)
+	Rescued(as).mark(r, m, fcnt)
+	as.Overview.noteRescue(r)
 	as.rebuiltMs[0] = max(as.rebuiltMs[0], uint64(max(first.UnixMs(), 1)))
 	if as.rescues.added%(mostNotes/2) == 0 {
 		copy(as.rebuiltMs[1:], as.rebuiltMs[:])
@@ -241,13 +243,12 @@ func isPastNotes(as *Accounts, r record.Report) bool {
 // Unrescue must follow HeardClean, if the session's row is known. wasRescue is what that returned.
 // It takes back a rescue that has no note, from accounts of the copy's type and day. If the ledger has moved on too, it counts the copy as unchecked.
 func (as *Accounts) Unrescue(r table.Row, fcnt uint32, wasRescue bool, clean record.Report) (wasMarked bool) {
-	if l, m := as.Ledgers.of(r), record.Session(as.sessions.Rows.At(r)); !l.isRescued(fcnt) {
-		if fcnt < l.top() && !l.covers(fcnt) && as.rescues.about(keyOf(m.ID(), fcnt), m.ID(), fcnt) == nil {
+	if m := record.Session(as.sessions.Rows.At(r)); !Rescued(as).unmark(r, m, fcnt) {
+		if l := as.Ledgers.of(r); fcnt < l.top() && !l.covers(fcnt) && as.rescues.about(keyOf(m.ID(), fcnt), m.ID(), fcnt) == nil {
 			as.Schedule.belated.add(as.originOf(m, clean), rescuedAt, 1)
 		}
 		return false
 	}
-	as.Ledgers.edit(r).unmark(fcnt)
 	as.Bequests.Outdate(r)
 	if standing := as.rescued.counted - as.rescued.back; !wasRescue && standing > 0 {
 		as.takeRescueBack(as.originOf(as.sessions.Rows.At(r), clean), as.retryAirtime/standing) // its own air time is not known

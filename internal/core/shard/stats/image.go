@@ -93,7 +93,7 @@ func (as *Accounts) Check(t *Totals) error {
 			return fmt.Errorf("a table of accounts adds up to %v, and the totals are %v", sums, want)
 		}
 	}
-	if err := errors.Join(as.Schedule.check(), as.Overview.check()); err != nil {
+	if err := errors.Join(as.Schedule.check(), as.Overview.check(), Rescued(as).check()); err != nil {
 		return err
 	}
 	for _, one := range as.Tables() {

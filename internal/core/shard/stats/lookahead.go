@@ -12,6 +12,7 @@ import (
 type Lookahead struct {
 	readings []comingReading
 	copies   []comingCopy
+	ledgers  []table.Row
 	stations []uint64 // the keys of their accounts
 }
 
@@ -31,10 +32,7 @@ func (l *Lookahead) Reading(as *Accounts, p *table.Prefetch, r table.Row, fcnt u
 	l.readings = append(l.readings, comingReading{r, fcnt, rebuilt, confirmed})
 	l.stations = append(l.stations, keyOfAccount(first.Station(), dayOf(first.UnixMs())))
 	if p.AddRow(as.Schedule.beats, r); rebuilt {
-		as.Ledgers.PrefetchPage(p, r)
-		if page := int(r / pageSessions); page < len(as.Overview.pages) {
-			table.AddValue(p, &as.Overview.pages[page])
-		}
+		as.Overview.prefetch(p, r)
 	}
 }
 
@@ -79,11 +77,15 @@ func (l *Lookahead) Second(as *Accounts, p *table.Prefetch) {
 		}
 		if reading.fcnt > m.Next() {
 			as.losses.prefetchPush(p, keyOf(m.ID(), 0), 0)
+			as.Overview.prefetch(p, reading.row)
 		}
 		if reading.rebuilt {
 			as.rescues.prefetchPush(p, key, rescues)
-			as.Ledgers.Prefetch(p, reading.row)
 			rescues++
+		}
+		if reading.fcnt != m.Next() || Rescued(as).leaving(m, reading.fcnt+1) != 0 || reading.rebuilt && (!as.rescuesInRows || as.Overview.mustRead(reading.row)) {
+			as.Ledgers.PrefetchPage(p, reading.row)
+			l.ledgers = append(l.ledgers, reading.row)
 		}
 	}
 	for _, c := range l.copies {
@@ -93,17 +95,18 @@ func (l *Lookahead) Second(as *Accounts, p *table.Prefetch) {
 	}
 }
 
-// Third adds the last round, which is for the rescues that will be taken back, and ends the batch.
+// Third adds the last round, and ends the batch.
 func (l *Lookahead) Third(as *Accounts, p *table.Prefetch) {
+	for _, r := range l.ledgers {
+		as.Ledgers.Prefetch(p, r)
+	}
 	for _, c := range l.copies {
 		if !c.clean {
 			continue
 		}
 		if at, _, found := as.rescues.newest(c.key); found {
-			r := note(as.rescues.At(at)).session()
-			p.AddRow(as.sessions.Rows, r)
-			as.Ledgers.Prefetch(p, r)
+			p.AddRow(as.sessions.Rows, note(as.rescues.At(at)).session()) // whose rescue will be taken back
 		}
 	}
-	l.readings, l.copies, l.stations = l.readings[:0], l.copies[:0], l.stations[:0]
+	l.readings, l.copies, l.ledgers, l.stations = l.readings[:0], l.copies[:0], l.ledgers[:0], l.stations[:0]
 }

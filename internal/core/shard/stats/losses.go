@@ -26,6 +26,8 @@ func (as *Accounts) Join(r, other table.Row, join func()) {
 	if theirs := slices.Clone(as.Ledgers.of(other)); theirs.horizon() > 0 && as.Ledgers.of(r).met() == 0 {
 		copy(as.Ledgers.edit(r)[horizonAt:], theirs[horizonAt:])
 	}
+	m := record.Session(as.sessions.Rows.At(r))
+	Rescued(as).moveToLedger(r, m, Rescued(as).latest(m))
 	join()
 	as.Overview.forget(r)
 	if lowest, inWindow := record.Session(as.sessions.Rows.At(r)).LowestDelivered(); found && (!inWindow || first < lowest) {
@@ -127,7 +129,8 @@ func (as *Accounts) CountPassed(r table.Row, next uint32, nowMs int64) {
 
 // BeforeSlide must come before a session's next counter is raised for any reason.
 func (as *Accounts) BeforeSlide(r table.Row, next uint32) {
-	if m := record.Session(as.sessions.Rows.At(r)); !m.Is(record.HeardEarlier) && next > m.Next() {
+	m := record.Session(as.sessions.Rows.At(r))
+	if Rescued(as).moveToLedger(r, m, Rescued(as).leaving(m, next)); !m.Is(record.HeardEarlier) && next > m.Next() {
 		if lowest, found := m.LowestDelivered(); found && next-lowest > record.WindowBits {
 			as.noteHeardEarlier(r, lowest)
 		}

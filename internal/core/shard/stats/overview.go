@@ -104,6 +104,27 @@ func (o *Overview) raise(r table.Row) {
 	}
 }
 
+// noteRescue is raise for a session that has one rescue more, and no more trouble besides.
+func (o *Overview) noteRescue(r table.Row) {
+	if o.mustRead(r) {
+		o.raise(r)
+	} else if page := int(r / pageSessions); page < len(o.pages) {
+		o.pages[page].worst.rescued++
+	}
+}
+
+// mustRead is false if a session's page has too few losses for the list, however many rescues it may have. A bound then does, which spares a visit to the ledger.
+func (o *Overview) mustRead(r table.Row) bool {
+	page := int(r / pageSessions)
+	return page < len(o.pages) && o.pages[page].knowsWorst && o.pages[page].worst.lost >= o.lastListed().lost
+}
+
+func (o *Overview) prefetch(p *table.Prefetch, r table.Row) {
+	if page := int(r / pageSessions); page < len(o.pages) {
+		table.AddValue(p, &o.pages[page])
+	}
+}
+
 func (p *pageSummary) raise(to service) {
 	if to.isWorse(p.worst) {
 		p.worst = to

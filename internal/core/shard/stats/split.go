@@ -35,7 +35,7 @@ func (as *Accounts) Split(sessions table.Division, present func(table.Row) table
 	sessions.SplitOwned(as.Schedule.arrears.Table, 0, lower.Schedule.arrears.Table, upper.Schedule.arrears.Table)
 	sessions.SplitSparse(as.Ledgers.Sparse, lower.Ledgers.Sparse, upper.Ledgers.Sparse)
 	table.SplitMap(as.Bequests.outdated, sessions, lower.Bequests.outdated, upper.Bequests.outdated)
-	parent{as}.splitOlderRescues(halves)
+	parent{as}.splitOlderRescues(parent{as}.olderInRows(sessions, present), halves)
 	for _, ns := range []*notes{&as.rescues, &as.losses, &as.unheard} {
 		ns.clear()
 	}
@@ -161,10 +161,26 @@ func (as parent) giveEvenly(f figure, n uint64, heir *Accounts) {
 	move(&as.stations, &heir.stations)
 }
 
-// splitOlderRescues gives a child as many rescues as its sessions' ledgers have beyond its notes.
-func (as parent) splitOlderRescues(halves [2]*Accounts) {
-	for _, heir := range halves {
-		var older uint64
+// olderInRows counts the rescues that each side's rows have beyond the notes.
+func (as parent) olderInRows(sessions table.Division, present func(table.Row) table.Row) (older [2]uint64) {
+	for r, side := range sessions.All() {
+		older[side] += uint64(bits.OnesCount8(Rescued(as.Accounts).latest(as.sessions.Rows.At(r))))
+	}
+	for at := range table.Row(as.rescues.Rows()) {
+		n := note(as.rescues.At(at))
+		if side, _, goes := sessions.Of(present(n.session())); goes && older[side] > 0 && n[noteStateAt] != noteTakenBack {
+			if m := record.Session(as.sessions.Rows.At(present(n.session()))); m.ID() == n.id() && isIn(Rescued(as.Accounts).latest(m), m, n.first()) {
+				older[side]--
+			}
+		}
+	}
+	return older
+}
+
+// splitOlderRescues gives a child as many rescues as its sessions' rows and ledgers have beyond its notes.
+func (as parent) splitOlderRescues(inRows [2]uint64, halves [2]*Accounts) {
+	for side, heir := range halves {
+		older := inRows[side]
 		for r := range table.Row(heir.Ledgers.Rows()) {
 			older += uint64(heir.Ledgers.of(r).rescuedFrom(0))
 		}

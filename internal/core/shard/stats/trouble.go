@@ -18,7 +18,7 @@ func (as *Accounts) Trouble(r table.Row, t *api.MeterTrouble) *api.MeterTrouble 
 		lost = min(lost, int(as.sessions.OpenFrom(r, horizon)))
 	}
 	t.DevEui, t.DevAddr, t.Profile = m.EUI(), uint32(m.Addr()), record.APIProfile(m.Profile())
-	rescued := as.Ledgers.of(r).rescuedFrom(max(m.Next(), record.WindowBits) - record.WindowBits)
+	rescued := Rescued(as).from(r, m, max(m.Next(), record.WindowBits)-record.WindowBits)
 	t.Recovered, t.Lost, t.Counters = uint32(rescued), uint32(lost), record.WindowBits
 	if !m.Is(record.HeardEarlier) {
 		t.Counters = m.Next() - lowest
