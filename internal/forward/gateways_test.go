@@ -72,6 +72,16 @@ func TestAnIgnoredGatewaysReadingsOutliveTheForwarder(t *testing.T) {
 	sent := stop()
 	await.Until(t, "the rest of them", func() bool { return framesAt(server) == sent/2 })
 	check(forwarder.Stop(t.Context()))
+	// The server cannot show that the forwarder has got to the ignored gateway's last readings. Those that it has not tried are not in doubt, and wait for the next.
+	if untried := int(c.unconfirmed("network-server")); untried > 0 {
+		doubtful := len(c.inDoubt("network-server"))
+		if t.Logf("%d readings were left untried", untried); doubtful+untried != sent-sent/2 {
+			t.Errorf("%d of %d readings are in doubt, and %d wait", doubtful, sent, untried)
+		}
+		next := c.forward("network-server", server.Address(), "--settle-late")
+		await.Until(t, "those to be tried", func() bool { return c.unconfirmed("network-server") == 0 })
+		check(next.Stop(t.Context()))
+	}
 	if doubtful := len(c.inDoubt("network-server")); doubtful != sent-sent/2 {
 		t.Errorf("%d of %d readings are in doubt", doubtful, sent)
 	}
