@@ -9,8 +9,6 @@ package kafka
 import (
 	"context"
 	"crypto/tls"
-	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -28,9 +26,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/forward"
-	"fernmoor.example/reweave/internal/forward/evidence"
 )
 
 // Config says where the readings go.
@@ -231,57 +227,3 @@ func (c *connection) Commit(ctx context.Context, read client.Cursors, batches []
 	}
 	return len(records), c.store(ctx, records...)
 }
-
-// reading is a record's value. Its fields are the columns that the forwarder fills in a PostgreSQL table.
-type reading struct {
-	Shard     uint32        `json:"shard"`
-	Offset    uint64        `json:"feed_offset,string"`
-	Time      time.Time     `json:"time"`
-	DevEUI    frame.EUI64   `json:"dev_eui"`
-	DevAddr   frame.DevAddr `json:"dev_addr"`
-	Session   frame.EUI64   `json:"session"`
-	FCnt      uint32        `json:"fcnt"`
-	FPort     *uint32       `json:"fport"`
-	Confirmed bool          `json:"confirmed"`
-	Recovered bool          `json:"recovered"`
-	Payload   []byte        `json:"payload"`
-	Stations  []frame.EUI64 `json:"stations"`
-	Type      *string       `json:"type"`
-	Profile   string        `json:"profile"`
-
-	Ciphertext  []byte  `json:"ciphertext"`
-	Fingerprint *string `json:"app_s_key_fingerprint"`
-	NoAppSKey   bool    `json:"no_app_s_key"`
-	Relayed     bool    `json:"relayed"`
-
-	TimeUncertain bool `json:"time_uncertain"`
-
-	Evidence *evidence.Record `json:"evidence"`
-
-	ExternalID *string         `json:"external_id"`
-	Tags       json.RawMessage `json:"tags"`
-}
-
-func (c *connection) record(shard uint32, r *api.Reading, meterType string) *kgo.Record {
-	value := reading{
-		Shard: shard, Offset: r.Offset, Time: time.UnixMilli(r.TimeUnixMs).UTC(), DevEUI: frame.EUI64(r.DevEui), DevAddr: frame.DevAddr(r.DevAddr),
-		Session: frame.EUI64(r.Session), FCnt: r.Fcnt, FPort: r.Fport, Confirmed: r.Confirmed, Recovered: r.Recovered, Payload: append([]byte{}, r.Payload...),
-		Profile: r.Profile.Name(), Ciphertext: append([]byte{}, r.Ciphertext()...), NoAppSKey: r.NoAppSKey, Relayed: r.Relayed, TimeUncertain: r.TimeUncertain, Evidence: evidence.Of(r),
-	}
-	if len(r.AppSKeyFingerprint) > 0 {
-		value.Fingerprint = new(hex.EncodeToString(r.AppSKeyFingerprint))
-	}
-	if value.Tags = api.TagsAsJSON(r.Labels.GetTags()); r.Labels.GetExternalId() != "" {
-		value.ExternalID = &r.Labels.ExternalId
-	}
-	if meterType != "" {
-		value.Type = &meterType
-	}
-	for _, reception := range r.Receptions {
-		value.Stations = append(value.Stations, frame.EUI64(reception.Station))
-	}
-	text, _ := json.Marshal(value) // fails only for a time past the year 9999
-	return &kgo.Record{Topic: c.readings, Key: []byte(value.DevEUI.String()), Value: text, Headers: versionHeader}
-}
-
-var versionHeader = []kgo.RecordHeader{{Key: "reweave-version", Value: []byte("1")}}

@@ -21,6 +21,7 @@ func (b *Broker) publish(ctx context.Context, s *session, items []*forward.Item)
 	defer s.awaitAnswers(ctx)()
 	inFlight, meters := map[uint16]*forward.Item{}, map[uint64]bool{}
 	var out bytes.Buffer
+	var payload []byte
 	for len(items)+len(inFlight) > 0 {
 		window := s.window
 		if !s.trusted {
@@ -40,7 +41,8 @@ func (b *Broker) publish(ctx context.Context, s *session, items []*forward.Item)
 			}
 			for out.Reset(); due > 0; items, due = items[1:], due-1 {
 				id := s.nextID()
-				topic, payload := topicOf(b.config.Application, items[0].Reading.DevEui), uplink.JSON(b.config.Application, items[0].Reading, items[0].Replay)
+				topic := topicOf(b.config.Application, items[0].Reading.DevEui)
+				payload = uplink.Append(payload[:0], b.config.Application, items[0].Reading, items[0].Replay)
 				size, err := (&packets.Publish{QoS: 1, PacketID: id, Topic: topic, Payload: payload}).WriteTo(&out)
 				if err != nil {
 					return err

@@ -1,94 +1,18 @@
-// Package uplink gives a reading the JSON of ChirpStack 4's uplink event.
+// Package uplink gives a reading the JSON of ChirpStack 4's uplink event, in protobuf's mapping. That has only
+// ChirpStack's fields, because protobuf's parsers reject any other by default. What Reweave adds goes in the device's tags.
 package uplink
 
 import (
 	"encoding/binary"
-	"encoding/hex"
 	"strconv"
 	"time"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 	"github.com/google/uuid"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/forward/jsonout"
 	"fernmoor.example/reweave/internal/station/semtech"
 )
-
-// event is ChirpStack 4's UplinkEvent in protobuf's JSON mapping. It has only
-// ChirpStack's fields, because protobuf's parsers reject any other by default;
-// what Reweave adds goes in the device's tags.
-type event struct {
-	DeduplicationID uuid.UUID  `json:"deduplicationId"`
-	Time            time.Time  `json:"time"`
-	DeviceInfo      deviceInfo `json:"deviceInfo"`
-	DevAddr         string     `json:"devAddr"`
-	ADR             bool       `json:"adr"`
-	FCnt            uint32     `json:"fCnt"`
-	FPort           uint32     `json:"fPort"`
-	Confirmed       bool       `json:"confirmed"`
-	Data            []byte     `json:"data"`
-	RxInfo          []rxInfo   `json:"rxInfo"`
-	TxInfo          txInfo     `json:"txInfo"`
-}
-
-type deviceInfo struct {
-	ApplicationID string `json:"applicationId"`
-	DeviceName    string `json:"deviceName,omitempty"`
-	DevEUI        string `json:"devEui"`
-	Tags          tags   `json:"tags"`
-}
-
-type tags struct {
-	Session       string `json:"reweaveSession"`
-	Recovered     string `json:"reweaveRecovered"`
-	Replay        string `json:"reweaveReplay,omitempty"`
-	Relayed       string `json:"reweaveRelayed,omitempty"`
-	TimeUncertain string `json:"reweaveTimeUncertain,omitempty"`
-	NoAppSKey     string `json:"reweaveNoAppSKey,omitempty"`
-	// These two are for a payload that the AppSKey encrypted.
-	Ciphertext  []byte `json:"reweaveCiphertext,omitempty"`
-	Fingerprint string `json:"reweaveAppSKeyFingerprint,omitempty"`
-
-	Own jsontext.Value `json:",embed"` // the meter's, whose names never begin with "reweave"
-}
-
-type rxInfo struct {
-	GatewayID   string    `json:"gatewayId"`
-	GatewayTime time.Time `json:"gwTime,omitzero"`
-	RSSI        int32     `json:"rssi"`
-	SNR         float32   `json:"snr"`
-	Channel     uint32    `json:"channel,omitzero"`
-	RFChain     uint32    `json:"rfChain,omitzero"`
-	Context     []byte    `json:"context"` // tmst, as ChirpStack's gateway bridge has it
-	CRCStatus   string    `json:"crcStatus"`
-}
-
-type txInfo struct {
-	Frequency  uint32 `json:"frequency"`
-	Modulation struct {
-		LoRa   lora   `json:"lora,omitzero"`
-		FSK    fsk    `json:"fsk,omitzero"`
-		LRFHSS lrFHSS `json:"lrFhss,omitzero"`
-	} `json:"modulation"`
-}
-
-type lora struct {
-	Bandwidth       uint32 `json:"bandwidth"`
-	SpreadingFactor uint32 `json:"spreadingFactor"`
-	CodeRate        string `json:"codeRate,omitempty"`
-}
-
-type fsk struct {
-	Datarate uint32 `json:"datarate"`
-}
-
-type lrFHSS struct {
-	OperatingChannelWidth uint32 `json:"operatingChannelWidth"`
-	CodeRate              string `json:"codeRate,omitempty"`
-	GridSteps             uint32 `json:"gridSteps"`
-}
 
 // codeRates are ChirpStack's names for a forwarder's codr.
 var codeRates = map[string]string{
@@ -112,52 +36,76 @@ func deduplicationID(r *api.Reading) uuid.UUID {
 	return uuid.NewSHA1(readingSpace, binary.BigEndian.AppendUint32(name, r.Fcnt))
 }
 
-// JSON returns a reading's event. A replay is one that its target may have had.
-func JSON(application string, r *api.Reading, replay bool) []byte {
-	e := event{
-		DeduplicationID: deduplicationID(r),
-		Time:            time.UnixMilli(r.TimeUnixMs).UTC(),
-		DeviceInfo: deviceInfo{application, r.Labels.GetExternalId(), frame.EUI64(r.DevEui).String(),
-			tags{Session: frame.EUI64(r.Session).String(), Recovered: strconv.FormatBool(r.Recovered), Own: api.TagsAsJSON(r.Labels.GetTags())}},
-		DevAddr: frame.DevAddr(r.DevAddr).String(),
-		ADR:     r.Adr, FCnt: r.Fcnt, FPort: r.GetFport(), Confirmed: r.Confirmed,
-		Data: append([]byte{}, r.Payload...), // "" rather than null
+// Append appends a reading's event, after a comma if it follows another. A replay is one that its target may have had.
+func Append(t jsonout.Text, application string, r *api.Reading, replay bool) jsonout.Text {
+	t = t.Object("").String("deduplicationId", deduplicationID(r).String()).Time("time", time.UnixMilli(r.TimeUnixMs))
+	t = t.Object("deviceInfo").String("applicationId", application).StringIfAny("deviceName", r.Labels.GetExternalId()).EUI("devEui", r.DevEui)
+	t = appendTags(t.Object("tags"), r, replay).End().End()
+	data := r.Payload
+	if r.GetFport() == 0 { // the payload is MAC commands, which ChirpStack keeps from applications
+		data = nil
 	}
-	switch own := &e.DeviceInfo.Tags; {
-	case e.FPort == 0: // the payload is MAC commands, which ChirpStack keeps from applications
-		e.Data = []byte{}
-	case r.Relayed:
-		own.Relayed = "true"
-	case r.NoAppSKey:
-		own.NoAppSKey, own.Ciphertext = "true", r.Ciphertext()
-	default:
-		own.Ciphertext, own.Fingerprint = r.Ciphertext(), hex.EncodeToString(r.AppSKeyFingerprint)
-	}
-	if r.TimeUncertain {
-		e.DeviceInfo.Tags.TimeUncertain = "true"
-	}
-	if replay {
-		e.DeviceInfo.Tags.Replay = "true"
-	}
+	t = t.Addr("devAddr", r.DevAddr).Bool("adr", r.Adr).Uint("fCnt", r.Fcnt).Uint("fPort", r.GetFport()).Bool("confirmed", r.Confirmed).Base64("data", data)
+	var last *api.Report
+	t = t.Array("rxInfo")
 	for _, reception := range r.Receptions {
-		report, radio := reception.Report, reception.Report.DecodeRadio()
-		e.RxInfo = append(e.RxInfo, rxInfo{frame.EUI64(reception.Station).String(), semtech.TimeOf(radio), report.RssiDbm,
-			float32(semtech.SNR(report, radio)), radio.Chan, radio.Rfch, binary.BigEndian.AppendUint32(nil, report.Tmst), crcStatus[report.Crc]})
-		e.TxInfo = txInfoOf(report)
+		t, last = appendRxInfo(t.Object(""), reception).End(), reception.Report
 	}
-	payload, _ := json.Marshal(&e, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)) // fails only for a time past the year 9999. It need not check the names
-	return payload
+	return appendTxInfo(t.EndArray().Object("txInfo"), last).End().End()
 }
 
-func txInfoOf(report *api.Report) txInfo {
-	info := txInfo{Frequency: report.FrequencyHz}
-	switch m := semtech.ModulationOf(report); {
-	case m.SpreadingFactor != 0:
-		info.Modulation.LoRa = lora{m.BandwidthKHz * 1000, m.SpreadingFactor, codeRates[m.CodeRate]}
-	case m.ChannelWidthKHz != 0:
-		info.Modulation.LRFHSS = lrFHSS{m.ChannelWidthKHz * 1000, codeRates[m.CodeRate], m.GridSteps}
-	default:
-		info.Modulation.FSK = fsk{m.BitRate}
+func appendTags(t jsonout.Text, r *api.Reading, replay bool) jsonout.Text {
+	flag := func(name string, set bool) {
+		if set {
+			t = t.String(name, "true")
+		}
 	}
-	return info
+	hasPort := r.GetFport() != 0
+	encrypted := hasPort && !r.Relayed // by the AppSKey
+	t = t.EUI("reweaveSession", r.Session).String("reweaveRecovered", strconv.FormatBool(r.Recovered))
+	flag("reweaveReplay", replay)
+	flag("reweaveRelayed", hasPort && r.Relayed)
+	flag("reweaveTimeUncertain", r.TimeUncertain)
+	flag("reweaveNoAppSKey", encrypted && r.NoAppSKey)
+	if ciphertext := r.Ciphertext(); encrypted && len(ciphertext) > 0 {
+		t = t.Base64("reweaveCiphertext", ciphertext)
+	}
+	if encrypted && !r.NoAppSKey && len(r.AppSKeyFingerprint) > 0 {
+		t = t.Hex("reweaveAppSKeyFingerprint", r.AppSKeyFingerprint)
+	}
+	return t.Tags(r.Labels.GetTags()) // whose names never begin with "reweave"
+}
+
+func appendRxInfo(t jsonout.Text, reception *api.Reception) jsonout.Text {
+	report, radio := reception.Report, reception.Report.DecodeRadio()
+	t = t.EUI("gatewayId", reception.Station)
+	if at := semtech.TimeOf(radio); !at.IsZero() {
+		t = t.Time("gwTime", at)
+	}
+	t = t.Int("rssi", int64(report.RssiDbm)).Float("snr", float32(semtech.SNR(report, radio)))
+	if radio.Chan != 0 {
+		t = t.Uint("channel", radio.Chan)
+	}
+	if radio.Rfch != 0 {
+		t = t.Uint("rfChain", radio.Rfch)
+	}
+	// The context is tmst, as ChirpStack's gateway bridge has it.
+	return t.Base64("context", binary.BigEndian.AppendUint32(make([]byte, 0, 4), report.Tmst)).String("crcStatus", crcStatus[report.Crc])
+}
+
+// appendTxInfo takes nil if there is no report.
+func appendTxInfo(t jsonout.Text, report *api.Report) jsonout.Text {
+	var m semtech.Modulation
+	if report != nil {
+		m = semtech.ModulationOf(report)
+	}
+	switch t = t.Uint("frequency", report.GetFrequencyHz()).Object("modulation"); {
+	case m.SpreadingFactor != 0:
+		t = t.Object("lora").Uint("bandwidth", m.BandwidthKHz*1000).Uint("spreadingFactor", m.SpreadingFactor).StringIfAny("codeRate", codeRates[m.CodeRate]).End()
+	case m.ChannelWidthKHz != 0:
+		t = t.Object("lrFhss").Uint("operatingChannelWidth", m.ChannelWidthKHz*1000).StringIfAny("codeRate", codeRates[m.CodeRate]).Uint("gridSteps", m.GridSteps).End()
+	case m.BitRate != 0:
+		t = t.Object("fsk").Uint("datarate", m.BitRate).End()
+	}
+	return t.End()
 }

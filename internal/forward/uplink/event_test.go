@@ -11,7 +11,7 @@ import (
 )
 
 func TestMessageIsChirpStacks(t *testing.T) {
-	payload := JSON("meters", &api.Reading{
+	payload := Append(nil, "meters", &api.Reading{
 		DevEui: 0x70b3d57ed0000001, DevAddr: 0x26011f2a, Session: 0xabc, Fcnt: 70000, Fport: proto.Uint32(2), Confirmed: true,
 		Payload: []byte{1, 2, 3}, Recovered: true, TimeUnixMs: 1_799_150_400_250,
 		Receptions: []*api.Reception{{Station: 0x00800000a0001234,
@@ -39,14 +39,14 @@ func TestRadioDetailsArePublishedAsHeard(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if payload := JSON("a", &api.Reading{Receptions: []*api.Reception{{Report: push.Uplinks[0].Report}}}, false); !strings.Contains(string(payload), want) {
+		if payload := Append(nil, "a", &api.Reading{Receptions: []*api.Reception{{Report: push.Uplinks[0].Report}}}, false); !strings.Contains(string(payload), want) {
 			t.Errorf("published %s, want %s", payload, want)
 		}
 	}
 }
 
 func TestMACCommandsAreNotPublishedAsData(t *testing.T) {
-	payload := JSON("a", &api.Reading{Fport: new(uint32(0)), Payload: []byte{0x06, 0xff, 0x0a}}, false)
+	payload := Append(nil, "a", &api.Reading{Fport: new(uint32(0)), Payload: []byte{0x06, 0xff, 0x0a}}, false)
 	if !strings.Contains(string(payload), `"fPort":0,"confirmed":false,"data":""`) {
 		t.Errorf("published %s", payload)
 	}
@@ -58,7 +58,7 @@ func FuzzAnyRadioDetailsGiveTheReading(f *testing.F) {
 	f.Add(push.Uplinks[0].Report.Radio, uint32(7), int32(-14))
 	f.Fuzz(func(t *testing.T, radio []byte, dataRate uint32, snr int32) {
 		report := &api.Report{Radio: radio, DataRate: dataRate, SnrQuarterDb: snr}
-		payload := JSON("a", &api.Reading{Fport: new(uint32(1)), Payload: []byte{1, 2, 3}, Receptions: []*api.Reception{{Report: report}}}, false)
+		payload := Append(nil, "a", &api.Reading{Fport: new(uint32(1)), Payload: []byte{1, 2, 3}, Receptions: []*api.Reception{{Report: report}}}, false)
 		if !strings.Contains(string(payload), `"data":"AQID"`) {
 			t.Fatalf("published %q", payload)
 		}

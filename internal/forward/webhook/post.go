@@ -17,6 +17,7 @@ import (
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"fernmoor.example/reweave/internal/forward"
+	"fernmoor.example/reweave/internal/forward/jsonout"
 	"fernmoor.example/reweave/internal/forward/uplink"
 )
 
@@ -74,11 +75,12 @@ func (r *Receiver) post(ctx context.Context, batch []*forward.Item) (a answer) {
 }
 
 func (r *Receiver) encode(batch []*forward.Item) []byte {
-	events := make([][]byte, len(batch))
-	for i, p := range batch {
-		events[i] = uplink.JSON(r.config.Application, p.Reading, p.Replay)
+	const usualEventBytes = 800
+	events := make(jsonout.Text, 0, usualEventBytes*len(batch)).Array("")
+	for _, p := range batch {
+		events = uplink.Append(events, r.config.Application, p.Reading, p.Replay)
 	}
-	return fmt.Appendf(nil, "[%s]", bytes.Join(events, []byte(",")))
+	return events.EndArray()
 }
 
 // request has a new id each time, since a batch that is sent again may be cut elsewhere. The readings' own ids stay the same.

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/store/archive"
 )
 
@@ -63,19 +62,21 @@ func (p *packedLabels) find(eui uint64) Label {
 		end = p.groups[after].at
 	}
 	var id [256]byte
-	for c, at := (codec.Cursor{Data: p.data[group.at:end]}), group.first; len(c.Data) > 0; {
-		at ^= c.Uvarint()
-		shared := int(c.U8())
-		length := shared + copy(id[shared:], c.Small())
+	for data, at := p.data[group.at:end], group.first; len(data) > 0; {
+		change, n := binary.Uvarint(data)
+		shared, rest := int(data[n]), int(data[n+1])
+		copy(id[shared:], data[n+2:n+2+rest])
+		data = data[n+2+rest:]
+		set, n := binary.Uvarint(data)
 		var own []byte
-		set := c.Uvarint()
-		if set == 0 {
-			own = c.Take(int(c.Uvarint()))
+		if data = data[n:]; set == 0 {
+			size, n := binary.Uvarint(data)
+			own, data = data[n:n+int(size)], data[n+int(size):]
 		}
-		if at == eui && set == 0 {
-			return Label(string(id[:length]) + string(own))
+		if at ^= change; at == eui && set == 0 {
+			return Label(string(id[:shared+rest]) + string(own))
 		} else if at == eui {
-			return Label(string(id[:length]) + p.tagSets[set-1])
+			return Label(string(id[:shared+rest]) + p.tagSets[set-1])
 		}
 	}
 	return ""
