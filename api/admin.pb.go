@@ -731,8 +731,11 @@ func (x *GetLabelsRequest) GetDevEuis() []uint64 {
 
 type MeterLabels struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each of the request's meters.
-	Labels        []*Labels `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty"`
+	// For each of the request's meters: its external id, and the place of its tags in tag_sets.
+	ExternalIds []string `protobuf:"bytes,1,rep,name=external_ids,json=externalIds,proto3" json:"external_ids,omitempty"`
+	TagSetOf    []uint32 `protobuf:"varint,2,rep,packed,name=tag_set_of,json=tagSetOf,proto3" json:"tag_set_of,omitempty"`
+	// These have no external ids.
+	TagSets       []*Labels `protobuf:"bytes,3,rep,name=tag_sets,json=tagSets,proto3" json:"tag_sets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -767,9 +770,23 @@ func (*MeterLabels) Descriptor() ([]byte, []int) {
 	return file_admin_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *MeterLabels) GetLabels() []*Labels {
+func (x *MeterLabels) GetExternalIds() []string {
 	if x != nil {
-		return x.Labels
+		return x.ExternalIds
+	}
+	return nil
+}
+
+func (x *MeterLabels) GetTagSetOf() []uint32 {
+	if x != nil {
+		return x.TagSetOf
+	}
+	return nil
+}
+
+func (x *MeterLabels) GetTagSets() []*Labels {
+	if x != nil {
+		return x.TagSets
 	}
 	return nil
 }
@@ -5826,9 +5843,12 @@ const file_admin_proto_rawDesc = "" +
 	"\x11FindMetersRequest\x12!\n" +
 	"\fexternal_ids\x18\x01 \x03(\tR\vexternalIds\"-\n" +
 	"\x10GetLabelsRequest\x12\x19\n" +
-	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\"9\n" +
-	"\vMeterLabels\x12*\n" +
-	"\x06labels\x18\x01 \x03(\v2\x12.reweave.v1.LabelsR\x06labels\"<\n" +
+	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\"}\n" +
+	"\vMeterLabels\x12!\n" +
+	"\fexternal_ids\x18\x01 \x03(\tR\vexternalIds\x12\x1c\n" +
+	"\n" +
+	"tag_set_of\x18\x02 \x03(\rR\btagSetOf\x12-\n" +
+	"\btag_sets\x18\x03 \x03(\v2\x12.reweave.v1.LabelsR\atagSets\"<\n" +
 	"\vFoundMeters\x12-\n" +
 	"\x06meters\x18\x01 \x03(\v2\x15.reweave.v1.MeterInfoR\x06meters\"\xbf\x01\n" +
 	"\fUplinkFormat\x12#\n" +
@@ -6404,7 +6424,7 @@ var file_admin_proto_depIdxs = []int32{
 	9,  // 1: reweave.v1.Meter.other_formats:type_name -> reweave.v1.UplinkFormat
 	66, // 2: reweave.v1.Meter.tags:type_name -> reweave.v1.Tag
 	3,  // 3: reweave.v1.Meter.app_s_key_since:type_name -> reweave.v1.KeyChange
-	67, // 4: reweave.v1.MeterLabels.labels:type_name -> reweave.v1.Labels
+	67, // 4: reweave.v1.MeterLabels.tag_sets:type_name -> reweave.v1.Labels
 	22, // 5: reweave.v1.FoundMeters.meters:type_name -> reweave.v1.MeterInfo
 	2,  // 6: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
 	15, // 7: reweave.v1.PutMetersResponse.conflicts:type_name -> reweave.v1.KeyConflict

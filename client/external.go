@@ -25,18 +25,21 @@ func (c *Client) FindMeters(ctx context.Context, externalIDs ...string) (found [
 	return found, nil
 }
 
-// Labels returns each meter's external id and tags.
+// Labels returns each meter's external id and tags. Meters with the same tags share them.
 func (c *Client) Labels(ctx context.Context, euis ...uint64) (labels []*api.Labels, _ error) {
 	const perCall = 4096 // whose answer fits a message, however long the labels are
 	for part := range slices.Chunk(euis, perCall) {
 		r, err := call[api.MeterLabels](ctx, c, api.Admin_GetLabels_FullMethodName, &api.GetLabelsRequest{DevEuis: part})
-		if status.Code(err) == codes.Unimplemented { // a node of release 0.7
-			r, err = &api.MeterLabels{Labels: make([]*api.Labels, len(part))}, nil
-		}
-		if err != nil {
+		if err != nil && status.Code(err) != codes.Unimplemented { // as by a node of release 0.7
 			return nil, err
 		}
-		labels = append(labels, r.Labels...)
+		found := make([]api.Labels, len(part))
+		for i := range found {
+			if r != nil {
+				found[i].ExternalId, found[i].Tags = r.ExternalIds[i], r.TagSets[r.TagSetOf[i]].Tags
+			}
+			labels = append(labels, &found[i])
+		}
 	}
 	return labels, nil
 }

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/dustin/go-humanize"
+
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/ops/pilot"
 )
@@ -30,6 +32,13 @@ func TestPilot(t *testing.T) {
 	if len(report.Types) != 2 || len(report.Stations) != 12 || report.Fleet.Savings[1].Recovered.Value < 0.7 {
 		t.Errorf("got %+v", report)
 	}
+	if rate := report.ReadRate; rate == nil || rate.Days != 3 || len(rate.Types) != 2 || rate.ReadWithoutRepair == 0 || rate.ReadWithoutRepair >= rate.Meters {
+		t.Fatalf("the meters read are %+v: %s", rate, report.NoReadRate)
+	}
+	s.run("report --read-within 3", "of "+humanize.Comma(int64(report.ReadRate.Meters))+", and", "POINTS GAINED")
+	s.refused("report --read-within 3 --time-zone Mars", "is no time zone")
+	s.refused("report --read-within 0", "1 to 400 days")
+	s.refused("report --time-zone UTC", "need --read-within")
 	s.run("sim score --profile spread "+filepath.Join(s.work, "damage.jsonl"), "recovered")
 
 	// A restore makes the offsets jump, and the pilot must count only the reports that are there.

@@ -12,7 +12,6 @@ import (
 	"sync"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/ops/explain"
 	"fernmoor.example/reweave/internal/ops/meterlist"
 )
 
@@ -137,7 +136,7 @@ func AskReadRate(ctx context.Context, registry Registry, readings Readings, wind
 			one := was.count()
 			total.add(one)
 			types.add([2]string{listed.Info.GetType()}, one)
-			profiles.add([2]string{explain.ProfileName(listed.Info.GetProfile())}, one)
+			profiles.add([2]string{listed.Info.GetProfile().Name()}, one)
 			for _, tag := range labels[i].GetTags() {
 				tags.add([2]string{tag.Name, tag.Value}, one)
 			}

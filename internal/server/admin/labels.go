@@ -26,9 +26,16 @@ func (s Service) GetLabels(ctx context.Context, r *api.GetLabelsRequest) (*api.M
 	if err != nil {
 		return nil, err
 	}
-	found := &api.MeterLabels{Labels: make([]*api.Labels, len(labels))}
+	found, sets := &api.MeterLabels{ExternalIds: make([]string, len(labels)), TagSetOf: make([]uint32, len(labels))}, map[cold.Label]uint32{}
 	for i, label := range labels {
-		found.Labels[i] = label.Message()
+		found.ExternalIds[i] = label.ExternalID()
+		tags := label[len(found.ExternalIds[i]):]
+		set, known := sets[tags]
+		if !known {
+			set, found.TagSets = uint32(len(sets)), append(found.TagSets, tags.Message())
+			sets[tags] = set
+		}
+		found.TagSetOf[i] = set
 	}
 	return found, nil
 }
