@@ -27,7 +27,7 @@ func TestAMeterOfVersion2IsNamedUntilItsExportIsImportedWithTheRightAppSKey(t *t
 	await.Until(s, "status to name the meter", named)
 
 	export := strings.Fields(s.run("meters export"))
-	if !strings.HasSuffix(export[0], ",frame_version") || !strings.HasSuffix(export[1], ",2") {
+	if !strings.HasSuffix(export[0], ",frame_version,external_id,tags") || !strings.HasSuffix(export[1], ",2,,") {
 		t.Errorf("the export is %q", export)
 	}
 	s.write("right.csv", fmt.Sprintf("%s,nwk_s_key,app_s_key\n%s,%x,%x\n", export[0], export[1], m.NwkSKey[:], m.AppSKey[:]))
