@@ -23,7 +23,7 @@ import (
 
 // polled are the calls that a dashboard or a reader makes every second, or for each page of a list.
 var polled = map[string]bool{
-	api.Admin_GetStatus_FullMethodName: true, api.Admin_GetTicket_FullMethodName: true, api.Admin_ListMeters_FullMethodName: true,
+	api.Admin_GetStatus_FullMethodName: true, api.Admin_GetLabels_FullMethodName: true, api.Admin_GetTicket_FullMethodName: true, api.Admin_ListMeters_FullMethodName: true,
 	api.Admin_GetAccounts_FullMethodName: true,
 	api.Feed_GetTopology_FullMethodName:  true, api.Feed_Confirm_FullMethodName: true,
 

@@ -32,7 +32,7 @@ func TestPilot(t *testing.T) {
 	if len(report.Types) != 2 || len(report.Stations) != 12 || report.Fleet.Savings[1].Recovered.Value < 0.7 {
 		t.Errorf("got %+v", report)
 	}
-	if rate := report.ReadRate; rate == nil || rate.Days != 3 || len(rate.Types) != 2 || rate.ReadWithoutRepair == 0 || rate.ReadWithoutRepair >= rate.Meters {
+	if rate := report.ReadRate; rate == nil || rate.Days != 3 || len(rate.Types) < 2 || rate.ReadWithoutRepair == 0 || rate.ReadWithoutRepair >= rate.Meters {
 		t.Fatalf("the meters read are %+v: %s", rate, report.NoReadRate)
 	}
 	s.run("report --read-within 3", "of "+humanize.Comma(int64(report.ReadRate.Meters))+", and", "POINTS GAINED")

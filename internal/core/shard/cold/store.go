@@ -234,4 +234,3 @@ func (s *Store) ReadHead(c *codec.Cursor) {
 		s.hold(slices.Clone(c.Take(len(r))), 0)
 	}
 }
-
