@@ -103,7 +103,11 @@ func (n *Numbers) encode(c *coder) {
 	if len(n.values) > 0 {
 		first = n.values[0]
 	}
-	for _, v := range n.values {
+	rest := n.values
+	for ; len(rest) >= 4; rest = rest[4:] {
+		varying |= (rest[0] ^ first) | (rest[1] ^ first) | (rest[2] ^ first) | (rest[3] ^ first)
+	}
+	for _, v := range rest {
 		varying |= v ^ first
 	}
 	c.putNumbers(uint64(len(n.values)), first, varying)

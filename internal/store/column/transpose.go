@@ -4,8 +4,25 @@ import "encoding/binary"
 
 const low = 1<<32 - 1
 
-// split writes the values' four low planes, or all eight, a stride apart. It transposes 8 values at a time.
+// nativeShare returns how many of some values the assembly takes.
+func nativeShare(count int) int {
+	if !native {
+		return 0
+	}
+	return count &^ 31
+}
+
+// split writes the values' four low planes, or all eight, a stride apart.
 func split(planes []byte, values []uint64, stride int, all bool) {
+	done := nativeShare(len(values))
+	if done > 0 {
+		splitNative(&planes[:7*stride+done][0], &values[0], done, stride)
+	}
+	splitPortable(planes[done:], values[done:], stride, all)
+}
+
+// splitPortable transposes 8 values at a time.
+func splitPortable(planes []byte, values []uint64, stride int, all bool) {
 	var last [8]uint64
 	for at := 0; at < len(values); at += 8 {
 		v := &last
@@ -24,7 +41,15 @@ func split(planes []byte, values []uint64, stride int, all bool) {
 // join is the reverse of split, for a multiple of 8 values, which is also the stride.
 func join(values []uint64, planes []byte) {
 	stride := len(values)
-	for at := 0; at < stride; at += 8 {
+	done := nativeShare(stride)
+	if done > 0 {
+		joinNative(&values[0], &planes[:8*stride][0], done, stride)
+	}
+	joinPortable(values[done:], planes[done:], stride)
+}
+
+func joinPortable(values []uint64, planes []byte, stride int) {
+	for at := 0; at < len(values); at += 8 {
 		a, b, c, d := get4(planes[at:], stride)
 		e, f, g, h := get4(planes[at+4*stride:], stride)
 		*(*[8]uint64)(values[at:]) = [8]uint64{

@@ -1,6 +1,8 @@
 package pack
 
 import (
+	"slices"
+
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/store/column"
 )
@@ -66,7 +68,8 @@ func (p *reportColumns) appendNext(dst, like []byte, differs bool) []byte {
 	} else {
 		p.latest = append(p.latest, record.Drift{ID: p.firstIDs.Next(), Micros: uint32(p.firstTmsts.Next())})
 	}
-	var r [record.HeaderBytes]byte
+	dst = slices.Grow(dst, record.HeaderBytes)[:len(dst)+record.HeaderBytes]
+	r := (*[record.HeaderBytes]byte)(dst[len(dst)-record.HeaderBytes:])
 	le.PutUint32(r[:], uint32(channel))
 	le.PutUint64(r[3:], p.qualities.Next()-qualityBias)
 	le.PutUint32(r[9:], uint32(channel>>32))
@@ -74,7 +77,6 @@ func (p *reportColumns) appendNext(dst, like []byte, differs bool) []byte {
 	le.PutUint64(r[17:], p.latest[number].ID)
 	le.PutUint64(r[25:], station)
 	le.PutUint64(r[33:], uint64(p.unixMs))
-	dst = append(dst, r[:]...)
 	if differs {
 		dst = p.frames.appendNext(dst, int(r[0]), like)
 	} else {
