@@ -161,12 +161,14 @@ func UsesNwkSKey(port uint8) bool { return port == 0 || port == RelayPort }
 
 // KeyStream returns the stream for payloads on port.
 func (s *Session) KeyStream(port uint8) *KeyStream {
-	k := &KeyStream{addr: s.Addr} // this function is inlined, so it may stay on the caller's stack
-	k.setKey(s, port)
+	k := new(KeyStream) // this function is inlined, so it may stay on the caller's stack
+	k.Reset(s, port)
 	return k
 }
 
-func (k *KeyStream) setKey(s *Session, port uint8) {
+// Reset makes k the stream that Session.KeyStream would return.
+func (k *KeyStream) Reset(s *Session, port uint8) {
+	k.addr, k.skip = s.Addr, 0
 	key := &s.AppSKey
 	if UsesNwkSKey(port) {
 		key = &s.NwkSKey

@@ -19,27 +19,26 @@ import (
 // visible and repairable: each reading names the key that decrypted it and keeps its
 // ciphertext, a change of key is reported, and payloads that look random are noticed.
 
-// keysFor returns those of an offer's session, with the AppSKey that its frame has, as far as that is known.
-func (d *delivery) keysFor(o *offer, m record.Session) frame.Session {
-	keys, formers := m.Keys(o.Usual), d.sessions.FormerKeys()
-	if len(formers[o.Session]) == 0 && !d.repeats.Awaits() {
-		return keys
-	}
-	if !sessions.ProvesAppSKey(o.layout, &keys) {
+// readKeys gives those of an offer's session, with the AppSKey that its frame has, as far as that is known.
+func (d *delivery) readKeys(keys *frame.Session, o *offer, m record.Session) {
+	record.ReadKeys(keys, m, o.Usual)
+	switch formers := d.sessions.FormerKeys()[o.Session]; {
+	case len(formers) == 0 && !d.repeats.Awaits():
+	case !sessions.ProvesAppSKey(o.layout, keys):
 		keys.AppSKey = *cmp.Or(d.sessions.KeyOf(o.Session, o.Frame.FCnt, o.reports), &keys.AppSKey)
-		return keys
-	}
-	for _, former := range formers[o.Session] {
-		if !o.layout.Verify(o.data, &keys, o.Frame.FCnt) {
-			keys.AppSKey = former.AppSKey
+	default:
+		for _, former := range formers {
+			if !o.layout.Verify(o.data, keys, o.Frame.FCnt) {
+				keys.AppSKey = former.AppSKey
+			}
 		}
 	}
-	return keys
 }
 
 // provesOtherAppSKey reports whether the leader has checked a tag of version 2 with a key that the session no longer has.
 func (d *delivery) provesOtherAppSKey(o *offer, m record.Session) bool {
-	keys := d.keysFor(o, m)
+	var keys frame.Session
+	d.readKeys(&keys, o, m)
 	return keys.Version > 1 && !o.layout.Verify(o.data, &keys, o.Frame.FCnt)
 }
 
@@ -112,24 +111,14 @@ func staysEncrypted(keys *frame.Session, u *frame.Uplink) bool {
 	return keys.AppSKey.IsWithheld() && !frame.UsesNwkSKey(u.Header.Port)
 }
 
-// decrypt returns the uplink in d.phy, with its payload in d.payload unless it staysEncrypted. From the third
-// level on, it also returns the fingerprint that the reading's record must have.
-func (d *delivery) decrypt(keys *frame.Session, fcnt uint32, p frame.Profile) (u frame.Uplink, fingerprint []byte) {
-	u, _ = frame.SplitPHYPayload(d.phy, fcnt) // it has been verified
-	if staysEncrypted(keys, &u) {
-		d.fingerprint = frame.Fingerprint{}
-		return u, d.fingerprint[:]
-	}
-	port := u.Header.Port
-	d.stream = *keys.KeyStream(port).ForReadings(p)
+// decrypt gives an uplink its payload in d.payload, and leaves the AppSKey's fingerprint in d.fingerprint if that key was used.
+func (d *delivery) decrypt(u *frame.Uplink, keys *frame.Session, p frame.Profile) {
+	d.stream.Reset(keys, u.Header.Port)
 	d.payload = append(d.payload[:0], u.Payload[p.PayloadTagLen():]...)
-	d.stream.XOR(d.payload, fcnt)
-	u.Payload = d.payload
-	d.fingerprint = frame.Fingerprint{}
-	if !frame.UsesNwkSKey(port) {
+	d.stream.ForReadings(p).XOR(d.payload, u.FCnt)
+	if u.Payload = d.payload; !frame.UsesNwkSKey(u.Header.Port) {
 		d.fingerprint = d.stream.Fingerprint()
 	}
-	return u, d.fingerprint[:]
 }
 
 func (d *delivery) watchPayload(m record.Session, u *frame.Uplink) {

@@ -44,16 +44,20 @@ type offer struct {
 	data, reports, expected []byte
 	pause                   record.Pause // that it has ended
 	came                    arrival      // which is zero if it has not waited, or is kept
-	tookRescueBack          bool
+
+	// These are what deliver has made of it. The finding's frames are valid until the next offer.
+	finding        record.Finding
+	tookRescueBack bool
 }
 
-// newOffer returns an error if a proof names no row, or the frame has no layout.
-func (d *delivery) newOffer(p entry.Proof, layout *frame.Layout, data, reports []byte) (offer, error) {
+// begin fills in an offer, where it lies: returned by value, it was copied twice. It returns an error if a proof names no row, or the frame has no layout.
+func (d *delivery) begin(o *offer, p entry.Proof, layout *frame.Layout, data, reports []byte) error {
 	if layout == nil || int64(p.Session) >= int64(d.sessions.Rows()) {
-		return offer{}, codec.ErrMalformed
+		return codec.ErrMalformed
 	}
-	p.Session = d.sessions.Present(p.Session)
-	return offer{Frame: counters.Frame{FCnt: p.FCnt}, Proof: p, layout: layout, data: data, reports: reports}, nil
+	o.Session, o.Proof.FCnt, o.Usual, o.Frame.FCnt = d.sessions.Present(p.Session), p.FCnt, p.Usual, p.FCnt
+	o.layout, o.data, o.reports = layout, data, reports
+	return nil
 }
 
 // clean delivers an intact frame, and gives its report a verdict. h is its held copy, if it has one.
@@ -61,8 +65,8 @@ func (d *delivery) newOffer(p entry.Proof, layout *frame.Layout, data, reports [
 // If the session has ended, been suspended or got another AppSKey since the leader checked
 // the tag, the frame is kept in the same step, as it would have been a moment later.
 func (d *delivery) clean(p entry.Proof, r record.Report, h *held.Copy) error {
-	o, err := d.newOffer(p, r.Layout(d.format), r.Frame(), r)
-	if err != nil {
+	var o offer
+	if err := d.begin(&o, p, r.Layout(d.format), r.Frame(), r); err != nil {
 		return err
 	}
 	if d.whyUnusable(&o) != api.Reason_REASON_UNSPECIFIED {
@@ -72,8 +76,9 @@ func (d *delivery) clean(p entry.Proof, r record.Report, h *held.Copy) error {
 		}
 		d.kept.TryAgain(kept.Due(addr) | kept.Changed) // another session may have its keys by now
 	}
-	o.came = arrival{searched: h != nil, held: h}
-	f, _ := d.deliver(&o)
+	o.came.searched, o.came.held = h != nil, h
+	d.deliver(&o)
+	f := &o.finding
 	f.Frame = nil
 	// deliver has told the accounts, if this is a further copy
 	d.record = f.Append(append(d.record[:0], r...))
@@ -83,37 +88,37 @@ func (d *delivery) clean(p entry.Proof, r record.Report, h *held.Copy) error {
 
 // recovered delivers a frame that was rebuilt. The copies that it came from get their verdicts later.
 func (d *delivery) recovered(op *entry.Op) error {
-	o, err := d.newOffer(op.Proof, record.RebuiltLayout(d.format, op.Frame, op.Reports), op.Frame, op.Reports)
-	if err != nil {
+	var o offer
+	if err := d.begin(&o, op.Proof, record.RebuiltLayout(d.format, op.Frame, op.Reports), op.Frame, op.Reports); err != nil {
 		return err
 	}
 	if (lateErasure{d.parts}).needsMarks(op.Came, o.layout, o.data) {
 		o.reports = flagged(o.reports)
 	}
 	o.Rebuilt, o.expected = true, op.Expected
-	o.came = arrival{searched: true, Came: op.Came, sources: op.Reports}
-	f, _ := d.deliver(&o)
-	d.events.Recovered(&f)
+	o.came.searched, o.came.Came, o.came.sources = true, op.Came, op.Reports
+	d.deliver(&o)
+	d.events.Recovered(&o.finding)
 	return nil
 }
 
-// ofErasedMeter is the finding for copies from before an erasure, though a session has verified their frame since.
-var ofErasedMeter = record.Finding{Reason: api.Reason_REASON_UNKNOWN_METER}
-
 // deliver takes a frame's counter and appends its reading. Every reading comes this way, and
-// being one step of the log is what makes it happen at most once. The finding is valid until the next call.
-func (d *delivery) deliver(o *offer) (record.Finding, counters.Receipt) {
-	m := d.sessions.At(o.Session)
+// being one step of the log is what makes it happen at most once.
+func (d *delivery) deliver(o *offer) counters.Receipt {
+	m, f := d.sessions.At(o.Session), &o.finding
 	if isErased(d.parts, o) {
-		return ofErasedMeter, counters.Receipt{}
+		f.Reason = api.Reason_REASON_UNKNOWN_METER // though a session has verified its frame since
+		return counters.Receipt{}
 	}
-	if reason := d.whyUnusable(o); reason != api.Reason_REASON_UNSPECIFIED {
-		return record.Finding{Reason: reason}, counters.Receipt{}
+	if f.Reason = d.whyUnusable(o); f.Reason != api.Reason_REASON_UNSPECIFIED {
+		return counters.Receipt{}
 	}
-	fcnt, keys, lead := o.Frame.FCnt, d.keysFor(o, m), int32(o.Frame.FCnt-m.Next())
+	var keys frame.Session
+	d.readKeys(&keys, o, m)
+	fcnt, lead := o.Frame.FCnt, int32(o.Frame.FCnt-m.Next())
 	d.phy = o.layout.AppendPHYPayload(d.phy[:0], o.data, &keys, fcnt)
 	o.PHY, o.profile = d.phy, d.sessions.Ways().ProfileOf(m, o.layout.SentBy(&keys), o.data)
-	f := record.Finding{EUI: m.EUI(), Session: m.ID(), FCnt: fcnt, Frame: o.data}
+	f.EUI, f.Session, f.FCnt, f.Frame = m.EUI(), m.ID(), fcnt, o.data
 	receipt, reason := d.take(o, m)
 	if f.Reason = reason; receipt.First() {
 		d.arrived.Add(o.layout, o.data)
@@ -135,11 +140,13 @@ func (d *delivery) deliver(o *offer) (record.Finding, counters.Receipt) {
 	if !receipt.First() {
 		f.Repeat = confirmed
 	}
-	d.events.Verified(m.Addr().NwkAddr(), &f, leader.Sent{Profile: o.profile, Version: keys.Version, PHY: d.phy, Reports: o.reports, Lead: lead}, confirmed, receipt.First())
+	if d.events != nil {
+		d.events.Verified(m.Addr().NwkAddr(), f, leader.Sent{Profile: o.profile, Version: keys.Version, PHY: d.phy, Reports: o.reports, Lead: lead}, confirmed, receipt.First())
+	}
 	if o.Rebuilt { // the search keeps this finding for later copies, a retransmission's among them
 		f.Repeat = confirmed
 	}
-	return f, receipt
+	return receipt
 }
 
 func (d *delivery) whyUnusable(o *offer) api.Reason {
@@ -189,11 +196,14 @@ func (d *delivery) appendReading(o *offer, m record.Session, keys *frame.Session
 	if m.Is(record.Superseded) && fcnt+1 == m.Next() && !o.Kept {
 		d.sessions.NoteUse(o.Session)
 	}
-	uplink, fingerprint := d.decrypt(keys, fcnt, profile)
+	uplink, _ := frame.SplitPHYPayload(d.phy, fcnt) // it has been verified
+	encrypted := staysEncrypted(keys, &uplink)
+	if d.fingerprint = (frame.Fingerprint{}); !encrypted {
+		d.decrypt(&uplink, keys, profile)
+	}
 	if m.Unproved() != 0 && !profile.IsStandard() && (profile != frame.Full || keys.Form != frame.Explicit) {
 		sessions.Prove(d.sessions, o.Session, len(uplink.Payload), o.Usual)
 	}
-	encrypted := staysEncrypted(keys, &uplink)
 	if !encrypted {
 		d.watchPayload(m, &uplink)
 	}
@@ -211,7 +221,7 @@ func (d *delivery) appendReading(o *offer, m record.Session, keys *frame.Session
 		inTime := !o.Kept && !record.Report(o.reports).Late() // or else the meter has given up waiting
 		d.accounts.Retries.Watch(m, fcnt, o.reports, air, o.Rebuilt && inTime, d.clock)
 	}
-	reading := record.Reading{Session: m, Profile: profile, Uplink: &uplink, PHY: d.phy, Expected: o.expected, Fingerprint: fingerprint, Pause: o.pause, Reports: o.reports}
+	reading := &record.Reading{Session: m, Profile: profile, Uplink: &uplink, PHY: d.phy, Expected: o.expected, Fingerprint: d.fingerprint[:], Pause: o.pause, Reports: o.reports}
 	if encrypted {
 		uplink.Payload = nil // only the standard frame has the ciphertext
 	}
@@ -246,7 +256,8 @@ func (d *delivery) appendVerdict(verdict []byte, findingAt int, h *held.Copy) {
 // markedIf lets consumers count rescues as the accounts do, since the reading itself has gone out as recovered.
 func (d *delivery) markedIf(tookRescueBack bool, verdict []byte) []byte {
 	if tookRescueBack && d.level.Has(levels.MarkedLateCopies) {
-		return record.AsLateCleanCopy(verdict)
+		d.record = record.AppendAsLateCleanCopy(d.record[:0], verdict)
+		return d.record
 	}
 	return verdict
 }

@@ -89,7 +89,7 @@ func (d memory) teach(kind history.Kind, m record.Session, fcnt uint32, l *Lesso
 	l.Kind, l.Meter, l.Addr, l.FCnt = kind, m.EUI(), m.Addr(), fcnt
 	if l.Keys == nil {
 		const anyAppPort = 1
-		d.teaching.keys = *(&frame.Session{Addr: m.Addr(), AppSKey: m.AppSKey()}).KeyStream(anyAppPort)
+		d.teaching.keys.Reset(&frame.Session{Addr: m.Addr(), AppSKey: m.AppSKey()}, anyAppPort)
 		if l.Keys = &d.teaching.keys; record.SendsPayloadTags(m) {
 			l.Keys.ForReadings(frame.Conformant)
 		}

@@ -45,9 +45,10 @@ func (d secondPass) step(s *entry.Step, layout *frame.Layout) error {
 }
 
 func (d secondPass) deliverIntact(s *entry.Step, layout *frame.Layout) error {
-	o, err := d.newOffer(s.Proof, layout, s.Report.Frame(), s.Report)
+	var o offer
+	err := d.begin(&o, s.Proof, layout, s.Report.Frame(), s.Report)
 	if o.came = (arrival{searched: true, Came: s.Came}); err == nil {
-		if f, _ := d.deliver(&o); f.Reason == api.Reason_REASON_UNSPECIFIED {
+		if d.deliver(&o); o.finding.Reason == api.Reason_REASON_UNSPECIFIED {
 			d.accounts.Setbacks.Verified(o.data)
 		}
 	}

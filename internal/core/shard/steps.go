@@ -114,8 +114,8 @@ func (d *delivery) renew(s *entry.Step, addr frame.DevAddr) {
 
 // renewOwn heeds only the erasures of the meters that have the frame's network key.
 func (d *delivery) renewOwn(s *entry.Step, layout *frame.Layout) error {
-	o, err := d.newOffer(s.Proof, layout, s.Report.Frame(), s.Report)
-	if err != nil {
+	var o offer
+	if err := d.begin(&o, s.Proof, layout, s.Report.Frame(), s.Report); err != nil {
 		return codec.ErrMalformed
 	}
 	o.Kept, o.Offset = true, s.Number
@@ -131,9 +131,10 @@ func (d *delivery) renewOwn(s *entry.Step, layout *frame.Layout) error {
 
 // deliverKept offers a kept frame, which goes on waiting unless its counter then has a reading.
 func (d *delivery) deliverKept(s *entry.Step, layout *frame.Layout) error {
-	o, err := d.newOffer(s.Proof, layout, s.Report.Frame(), s.Report)
+	var o offer
+	err := d.begin(&o, s.Proof, layout, s.Report.Frame(), s.Report)
 	if len(s.Data) > 0 {
-		o, err = d.newOffer(s.Proof, record.RebuiltLayout(d.format, s.Report.Frame(), s.Data), s.Report.Frame(), s.Data)
+		err = d.begin(&o, s.Proof, record.RebuiltLayout(d.format, s.Report.Frame(), s.Data), s.Report.Frame(), s.Data)
 		o.Rebuilt = true
 	}
 	switch {
@@ -142,7 +143,7 @@ func (d *delivery) deliverKept(s *entry.Step, layout *frame.Layout) error {
 	case d.kept.Waits(s.Number):
 		if o.Kept, o.Offset = true, s.Number; isErased(d.parts, &o) {
 			d.kept.Erase(s.Number)
-		} else if _, receipt := d.deliver(&o); receipt.IsFor(s.Number) {
+		} else if receipt := d.deliver(&o); receipt.IsFor(s.Number) {
 			d.kept.Resolve(s.Number, receipt)
 			d.accounts.Setbacks.Verified(o.data)
 		}

@@ -82,7 +82,13 @@ func (u Usual) Version() uint8 {
 }
 
 // Keys returns the session as package frame wants it, for frames that are read as u says.
-func (s Session) Keys(u Usual) frame.Session {
+func (s Session) Keys(u Usual) (keys frame.Session) {
+	ReadKeys(&keys, s, u)
+	return keys
+}
+
+// ReadKeys is Session.Keys in place. A value that has just been written byte by byte cannot be copied without a stall.
+func ReadKeys(keys *frame.Session, s Session, u Usual) {
 	profile := s.Sending()
 	switch {
 	case u[0]&usualFull != 0:
@@ -92,10 +98,9 @@ func (s Session) Keys(u Usual) frame.Session {
 	case HasLeanCode(profile):
 		profile = frame.Lean
 	}
-	return frame.Session{
-		Addr: s.Addr(), NwkSKey: frame.Key(s[NwkSKeyAt:]), AppSKey: s.AppSKey(), Profile: profile, Form: frame.Form(u[0] >> usualFormShift & 7),
-		Usual: u.Header(), Version: u.Version(),
-	}
+	keys.Addr, keys.Profile, keys.Form, keys.Usual, keys.Version = s.Addr(), profile, frame.Form(u[0]>>usualFormShift&7), u.Header(), u.Version()
+	keys.NwkSKey = frame.Key(s[NwkSKeyAt:])
+	keys.AppSKey = frame.Key(s[AppSKeyAt:])
 }
 
 // HasLeanCode reports whether only the tag tells a profile's frames from lean ones.

@@ -104,11 +104,12 @@ func IsLateCleanCopy(verdict []byte) bool {
 	return at < len(verdict) && verdict[at]&lateCleanCopyBit != 0
 }
 
-// AsLateCleanCopy returns a copy that says so.
-func AsLateCleanCopy(verdict []byte) []byte {
-	verdict = slices.Clone(verdict)
-	verdict[reportSize(verdict)] |= lateCleanCopyBit
-	return verdict
+// AppendAsLateCleanCopy appends a copy that says so.
+func AppendAsLateCleanCopy(dst, verdict []byte) []byte {
+	at := len(dst) + reportSize(verdict)
+	dst = append(dst, verdict...)
+	dst[at] |= lateCleanCopyBit
+	return dst
 }
 
 // VerdictStation returns the station in a record of the verdict feed, or 0.

@@ -217,7 +217,7 @@ func (as *Accounts) countNextRescue() {
 // HeardClean notes a clean copy of a reading that has been delivered. If that
 // had been taken for a rescue, it returns the row that its session had then.
 func (as *Accounts) HeardClean(session uint64, fcnt uint32) (_ table.Row, wasRescue bool) {
-	n := as.rescues.about(keyOf(session, fcnt), session, fcnt)
+	n := note(as.rescues.ofReading(session, fcnt))
 	if n == nil || n[noteStateAt] == noteTakenBack {
 		return 0, false
 	}
@@ -244,7 +244,7 @@ func isPastNotes(as *Accounts, r record.Report) bool {
 // It takes back a rescue that has no note, from accounts of the copy's type and day. If the ledger has moved on too, it counts the copy as unchecked.
 func (as *Accounts) Unrescue(r table.Row, fcnt uint32, wasRescue bool, clean record.Report) (wasMarked bool) {
 	if m := record.Session(as.sessions.Rows.At(r)); !Rescued(as).unmark(r, m, fcnt) {
-		if l := as.Ledgers.of(r); fcnt < l.top() && !l.covers(fcnt) && as.rescues.about(keyOf(m.ID(), fcnt), m.ID(), fcnt) == nil {
+		if l := as.Ledgers.of(r); fcnt < l.top() && !l.covers(fcnt) && as.rescues.ofReading(m.ID(), fcnt) == nil {
 			as.Schedule.belated.add(as.originOf(m, clean), rescuedAt, 1)
 		}
 		return false

@@ -168,7 +168,7 @@ func (as *Accounts) takeLossBack(m record.Session, fcnt uint32, o origin) {
 		return
 	}
 	scheduled := o.ownDay
-	if n, own := as.losses.about(keyOf(m.ID(), 0), m.ID(), fcnt), o; n != nil {
+	if n, own := as.losses.about(m.ID(), fcnt), o; n != nil {
 		if o = n.origin(); own.ownDay {
 			o.day = own.day
 		}

@@ -25,7 +25,7 @@ func AfterLowering(as *Accounts, r table.Row, was, given uint32) {
 func takeLossesBack(as *Accounts, r table.Row, last uint32, count uint64) {
 	m := record.Session(as.sessions.Rows.At(r))
 	o := origin{deviceType: as.typeOf(m), day: day(m.LastDay())}
-	if n := as.losses.about(keyOf(m.ID(), 0), m.ID(), last); n != nil {
+	if n := as.losses.about(m.ID(), last); n != nil {
 		o = n.origin()
 	} else if b := as.Schedule.of(r); b.isSet() {
 		o.station = as.Schedule.stationOf(b.station())

@@ -73,10 +73,20 @@ func (ns *notes) add(session uint64, first, last uint32, o origin) note {
 	return ns.push(fresh[:])
 }
 
-// about returns the note under a key that has a session's counter, for editing, or nil.
-func (ns *notes) about(key ringKey, session uint64, fcnt uint32) note {
+// ofReading returns a reading's row of a ring that has keyOfReading, for editing, or nil.
+func (g *ring) ofReading(session uint64, fcnt uint32) []byte {
+	for r := range g.candidates(keyOf(session, fcnt)) {
+		if n := note(g.At(r)); n.id() == session && n.first() == fcnt {
+			return g.Edit(r)
+		}
+	}
+	return nil
+}
+
+// about returns the loss that has a session's counter, for editing, or nil.
+func (ns *notes) about(session uint64, fcnt uint32) note {
 	found := table.Row(mostNotes)
-	for r := range ns.candidates(key) {
+	for r := range ns.candidates(keyOf(session, 0)) {
 		if n := note(ns.At(r)); n.id() == session && n.first() <= fcnt && fcnt <= n.last() {
 			found = min(found, r) // as release 0.7 chooses
 		}

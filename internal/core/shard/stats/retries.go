@@ -38,8 +38,6 @@ const (
 	savesNone, maySave, hasSaved = 1, 2, 3
 )
 
-func (w watch) session() uint64      { return le.Uint64(w) }
-func (w watch) fcnt() uint32         { return note(w).first() }
 func (w watch) origin() origin       { return note(w).origin() }
 func (w watch) clock() time.Duration { return note(w).clock() }
 func (w watch) airtime() uint64      { return uint64(le.Uint32(w[56:])) }
@@ -87,19 +85,9 @@ func (rs *Retries) Watch(m record.Session, fcnt uint32, first record.Report, air
 	rs.Settle(clock)
 }
 
-// watchOf returns a reading's for editing, or nil.
-func (rs *Retries) watchOf(session uint64, fcnt uint32) watch {
-	for r := range rs.watches.candidates(keyOf(session, fcnt)) {
-		if w := watch(rs.watches.At(r)); w.session() == session && w.fcnt() == fcnt {
-			return rs.watches.Edit(r)
-		}
-	}
-	return nil
-}
-
 // Heard is for a further copy of a reading that has been delivered.
 func (rs *Retries) Heard(session uint64, fcnt uint32, r record.Report, clean bool) {
-	w := rs.watchOf(session, fcnt)
+	w := watch(rs.watches.ofReading(session, fcnt))
 	if w == nil {
 		return
 	}

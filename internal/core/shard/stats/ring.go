@@ -105,7 +105,6 @@ func (g *ring) prefetchHead(p *table.Prefetch, key ringKey) {
 func (g *ring) prefetchRow(p *table.Prefetch, key ringKey) {
 	if r, _, found := g.newest(key); found {
 		p.AddRow(g.Table, r)
-		table.AddValue(p, &g.older[r])
 	}
 }
 

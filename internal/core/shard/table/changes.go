@@ -56,6 +56,7 @@ type changes struct {
 	bits []uint64
 	// pending have yet to get their bits. Set one by one, each would be a cache miss of its own.
 	pending []change
+	last    change // plus one
 }
 
 const mostPending = 1024
@@ -63,14 +64,16 @@ const mostPending = 1024
 func newChanges(rows int) changes { return changes{bits: make([]uint64, (2*rows+63)/64)} }
 
 func (set *changes) add(c change) {
-	n := len(set.pending)
-	if int(c/64) >= len(set.bits) || n > 0 && set.pending[n-1] == c {
-		return
+	if c+1 != set.last && int(c/64) < len(set.bits) {
+		set.addPending(c)
 	}
-	if n >= min(mostPending, len(set.bits)) {
+}
+
+func (set *changes) addPending(c change) {
+	if len(set.pending) >= min(mostPending, len(set.bits)) {
 		set.settle()
 	}
-	set.pending = append(set.pending, c)
+	set.pending, set.last = append(set.pending, c), c+1
 }
 
 // settle returns the bits, with none pending.

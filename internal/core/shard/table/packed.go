@@ -17,6 +17,7 @@ type Packed struct{ *Table }
 func NewPacked(width int, key func(row []byte) uint64) Packed {
 	t := New(width, key)
 	t.packed = &packedRows{packedView: newPackedView(width, nil), open: noRow, opened: newPadded(width), last: noRow}
+	t.packed.ownsRows = true
 	return Packed{t}
 }
 
@@ -111,6 +112,7 @@ type packedView struct {
 	width     int
 	forms     []form // by chunk
 	row, slot padded // scratch
+	ownsRows  bool   // so none changes while it reads
 }
 
 func newPackedView(width int, forms []form) packedView {
@@ -140,6 +142,8 @@ func (v *packedView) unpack(row padded, chunks [][]byte, r Row) []byte {
 	switch f, slot := &v.forms[r/chunkRows], v.slotOf(chunks, r); {
 	case f.sieve == nil:
 		copy(row, slot)
+	case kindOf(slot) == siftedSlot && v.ownsRows && cap(slot) >= len(v.slot):
+		f.sieve.restore(row, slot[:len(v.slot)])
 	case kindOf(slot) == siftedSlot:
 		copy(v.slot, slot) // whole words would reach into a neighbour, which may be changing beside an image
 		f.sieve.restore(row, v.slot)
