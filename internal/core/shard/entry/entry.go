@@ -103,3 +103,15 @@ const (
 )
 
 var repeatProfiles = [...]frame.Profile{frame.Lean, frame.Spread, frame.Strong}
+
+// fullLayouts has the last few that a standard frame was taken from. A fleet's frames have a handful of sizes, and to look one up costs more than to use it.
+type fullLayouts [8]*frame.Layout
+
+// of returns nil if there are no such frames.
+func (ls *fullLayouts) of(size, readingLen int) *frame.Layout {
+	l := &ls[size%len(ls)]
+	if *l == nil || (*l).Size() != size || (*l).ReadingLen() != readingLen {
+		*l = frame.FullLayout(size, readingLen, 0)
+	}
+	return *l
+}

@@ -24,6 +24,7 @@ type Reader struct {
 	batch      [table.WarmBatch]Op
 	memory     []byte // of the batch
 	sent       []byte // scratch
+	full       fullLayouts
 }
 
 // NewReader returns one for an empty log. Its ring holds some 3,000 transmissions.
@@ -157,9 +158,12 @@ func (r *Reader) appendFinding(dst, sent []byte, flags byte) []byte {
 	case wholeRepeat:
 		return codec.AppendSmall(dst, r.phrases.next())
 	}
-	l, ends := frame.LayoutOf(repeatProfiles[min(form-shortRepeat, len(repeatProfiles)-1)], len(sent)), r.phrases.next()
+	var l *frame.Layout
+	ends := r.phrases.next()
 	if form == fullRepeat && len(ends) > 0 {
-		l, ends = frame.FullLayout(len(sent), int(ends[0]), 0), ends[1:]
+		l, ends = r.full.of(len(sent), int(ends[0])), ends[1:]
+	} else {
+		l = frame.LayoutOf(repeatProfiles[min(form-shortRepeat, len(repeatProfiles)-1)], len(sent))
 	}
 	if l == nil || len(ends) != record.StandardHeader+record.MICBytes {
 		r.ops.Fail()

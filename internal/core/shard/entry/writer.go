@@ -24,6 +24,7 @@ type Writer struct {
 	closed  [][]byte // those that come before it
 	spare   []byte   // memory for the next
 	scratch []byte
+	full    fullLayouts
 }
 
 // NewWriter returns a Writer whose first entry follows the last that the Reader has read. It closes entries at target bytes.
@@ -172,7 +173,7 @@ func (w *Writer) putFinding(f *record.Finding, sent []byte) (form byte) {
 			return byte(shortRepeat+i) << repeatShift
 		}
 	}
-	if w.putShortRepeat(frame.FullLayout(len(sent), len(f.Repeat)-record.StandardHeader-record.MICBytes, 0), sent, f.Repeat, true) {
+	if w.putShortRepeat(w.full.of(len(sent), len(f.Repeat)-record.StandardHeader-record.MICBytes), sent, f.Repeat, true) {
 		return fullRepeat << repeatShift
 	}
 	w.frames.put(f.Repeat)

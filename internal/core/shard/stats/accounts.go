@@ -243,11 +243,15 @@ func isPastNotes(as *Accounts, r record.Report) bool {
 // Unrescue must follow HeardClean, if the session's row is known. wasRescue is what that returned.
 // It takes back a rescue that has no note, from accounts of the copy's type and day. If the ledger has moved on too, it counts the copy as unchecked.
 func (as *Accounts) Unrescue(r table.Row, fcnt uint32, wasRescue bool, clean record.Report) (wasMarked bool) {
-	if m := record.Session(as.sessions.Rows.At(r)); !Rescued(as).unmark(r, m, fcnt) {
+	m := record.Session(as.sessions.Rows.At(r))
+	if !Rescued(as).unmark(r, m, fcnt) {
 		if l := as.Ledgers.of(r); fcnt < l.top() && !l.covers(fcnt) && as.rescues.ofReading(m.ID(), fcnt) == nil {
 			as.Schedule.belated.add(as.originOf(m, clean), rescuedAt, 1)
 		}
 		return false
+	}
+	if fcnt+1 == m.Next() && isPastNotes(as, clean) {
+		as.cleanly.add(m.ID(), fcnt)
 	}
 	as.Bequests.Outdate(r)
 	if standing := as.rescued.counted - as.rescued.back; !wasRescue && standing > 0 {

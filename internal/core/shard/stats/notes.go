@@ -108,7 +108,7 @@ func (ns *notes) of(session uint64) (rows []table.Row) {
 	return rows
 }
 
-// cleanDeliveries has some of the sessions whose newest reading was clean, with its counter, and that have had no rescue since. A further
+// cleanDeliveries has some of the sessions whose newest reading has had a clean copy, with its counter, and that have had no rescue since. A further
 // copy of that reading can take nothing back. In a storm the notes last only seconds, and this then spares such copies their look-ups.
 // It is soft state, and nil until it is needed.
 type cleanDeliveries []uint64

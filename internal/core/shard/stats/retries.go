@@ -7,6 +7,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
 const (
@@ -82,7 +83,7 @@ func (rs *Retries) Watch(m record.Session, fcnt uint32, first record.Report, air
 		rs.settled++
 	}
 	rs.watches.push(fresh[:])
-	rs.Settle(clock)
+	rs.settle(clock)
 }
 
 // Heard is for a further copy of a reading that has been delivered.
@@ -125,6 +126,22 @@ func (rs *Retries) Due(clock time.Duration) bool {
 
 // Settle counts the retries that have stayed away for long enough.
 func (rs *Retries) Settle(clock time.Duration) {
+	keys := make([]uint64, 0, table.WarmBatch)
+	for number := rs.settled; number < rs.watches.added && len(keys) < cap(keys); number++ {
+		if w := watch(rs.watches.At(rs.watches.rowOf(number))); w[savingAt] == maySave {
+			if w.clock()+savedAfter > clock {
+				break
+			}
+			keys = append(keys, keyOfAccount(w.origin().station, w.origin().day))
+		}
+	}
+	if len(keys) > 1 {
+		rs.stations.Warm(keys)
+	}
+	rs.settle(clock)
+}
+
+func (rs *Retries) settle(clock time.Duration) {
 	for ; rs.Due(clock); rs.settled++ {
 		rs.countSaving()
 	}
