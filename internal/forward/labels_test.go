@@ -93,6 +93,11 @@ func TestLabelsGoWhereverTheEUIGoes(t *testing.T) {
 	expect("the export", meters, printed("meters", "export", "--json"))
 	expect("meters show", 1, printed("meters", "show", externalID(7), "--json"))
 	expect("meters history", 1, printed("meters", "history", externalID(7), "--json"))
+	for _, from := range [][]string{nil, {"--postgres", db.url}} {
+		if story := c.reweave(append([]string{"explain", externalID(7), "1"}, from...)...); !strings.Contains(story, "external id is "+externalID(7)) {
+			t.Errorf("explain %v says %s", from, story)
+		}
+	}
 
 	c.reweave("meters", "erase", externalID(7), "--yes")
 	must(c.admin.PutMeters(t.Context(), registered(7)))

@@ -182,9 +182,11 @@ func (l *lateCopies) commit(ctx context.Context, committed []*api.ReadingBatch) 
 	if !l.isDue() {
 		return nil
 	}
+	began := time.Now()
 	err := l.keeper.TakeRescuesBack(ctx, copies, read)
+	took := time.Since(began)
 	if errors.Is(err, ErrRefused) {
-		if l.dueAt = time.Now().Add(afterRefusal); time.Since(l.complainedAt) >= time.Hour {
+		if l.dueAt = time.Now().Add(max(afterRefusal, 10*took)); time.Since(l.complainedAt) >= time.Hour {
 			l.complainedAt = time.Now()
 			l.Log.Warn("some readings stay marked as rescued though a clean copy came, until the forwarder can update them", "error", err)
 		}
@@ -195,8 +197,9 @@ func (l *lateCopies) commit(ctx context.Context, committed []*api.ReadingBatch) 
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.copies, l.movedAt = l.copies[len(copies):], time.Now()
-	if len(copies) < mostLateCopies { // or else there is a backlog of them
-		l.dueAt = time.Now().Add(takeBackEvery)
+	if len(copies) < mostLateCopies { // or else there is a backlog of them, which gets half of the time
+		took = max(took, takeBackEvery)
 	}
+	l.dueAt = time.Now().Add(took)
 	return nil
 }

@@ -132,7 +132,7 @@ func TestTheTableTellsRescuesAndGivesTheReportsReadRate(t *testing.T) {
 	db.awaitCount(t, len(sightings), "reweave_readings")
 	db.awaitCount(t, recovered, "reweave_readings WHERE rescued AND recovered")
 
-	// Some copies find the forwarder running, some its table refusing, and some come while it is down.
+	// Some copies find the forwarder running, some its table too slow to update, and some come while it is down.
 	third := len(lateCopies) / 3
 	bring := func(copies []func()) {
 		for _, one := range copies {
@@ -141,14 +141,15 @@ func TestTheTableTellsRescuesAndGivesTheReportsReadRate(t *testing.T) {
 	}
 	bring(lateCopies[:third])
 	db.awaitCount(t, recovered-third, "reweave_readings WHERE rescued")
-	db.exec("ALTER TABLE reweave_readings ADD CONSTRAINT closed CHECK (rescued = recovered) NOT VALID")
+	db.exec(`CREATE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(600); RETURN NEW; END';
+		CREATE TRIGGER slow AFTER UPDATE ON reweave_readings FOR EACH ROW EXECUTE FUNCTION dawdle()`)
 	bring(lateCopies[third : 2*third])
 	awaitLogged(t, forwarder, "stay marked as rescued")
 	offer(0, onAir(0, 9), latest)
 	sightings = append(sightings, sighting{0, latest, true})
 	db.awaitCount(t, len(sightings), "reweave_readings")
 	forwarder.Kill()
-	db.exec("ALTER TABLE reweave_readings DROP CONSTRAINT closed")
+	db.exec("DROP TRIGGER slow ON reweave_readings")
 	bring(lateCopies[2*third:])
 	await.Until(t, "the cluster's count of rescues", func() bool { return c.rescued() == rescued })
 	check(forwarder.Start())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -29,6 +30,9 @@ type storedRow struct {
 	Evidence      *evidence.Record
 	NoAppSKey     bool `json:"no_app_s_key"`
 	Ciphertext    string
+	// The table's owner may have columns of these names, of any type.
+	ExternalID any `json:"external_id"`
+	Tags       any
 
 	Confirmed, Recovered, Relayed bool
 }
@@ -70,6 +74,7 @@ func (s *storedRow) putIn(r *api.Reading) (err error) {
 	for _, station := range s.Stations {
 		r.Receptions = append(r.Receptions, &api.Reception{Station: uint64(station)})
 	}
+	r.Labels = s.labels()
 	if s.Evidence != nil {
 		s.Evidence.PutIn(r)
 	}
@@ -87,4 +92,14 @@ func (s *storedRow) putIn(r *api.Reading) (err error) {
 	}
 	r.AppSKeyFingerprint, err = hex.DecodeString(s.Fingerprint)
 	return err
+}
+
+func (s *storedRow) labels() *api.Labels {
+	id, _ := s.ExternalID.(string)
+	tags, _ := s.Tags.(map[string]any)
+	labels := &api.Labels{ExternalId: id}
+	for _, name := range slices.Sorted(maps.Keys(tags)) {
+		labels.Tags = append(labels.Tags, &api.Tag{Name: name, Value: fmt.Sprint(tags[name])})
+	}
+	return labels
 }

@@ -20,6 +20,9 @@ import (
 // verdictColumn is the cursor table's. It says how far the late clean copies have been entered in the column rescued.
 const verdictColumn = "next_verdict bigint"
 
+// Readings wait for the updates, which a table with no index by meter, or with a slow trigger, could make last for ever.
+const shortUpdates = shortLockWait + `SELECT set_config('statement_timeout', '3s', true) WHERE current_setting('statement_timeout')::interval NOT BETWEEN '1ms' AND '3s'`
+
 // findVerdictColumn reports whether the cursor table has it.
 func (c *connection) findVerdictColumn(ctx context.Context) (present bool, err error) {
 	err = c.conn.QueryRow(ctx, `SELECT count(*) > 0, count(*) FILTER (WHERE atttypid = 'bigint'::regtype
@@ -57,7 +60,7 @@ func (c *connection) TakeRescuesBack(ctx context.Context, copies []*api.Verdict,
 		} else if err := checkNotRewound(c.verdicts, stored); err != nil {
 			return err
 		}
-		if _, err := tx.Exec(ctx, shortLockWait); err != nil { // since readings wait meanwhile
+		if _, err := tx.Exec(ctx, shortUpdates); err != nil {
 			return err
 		}
 		// A copy is nearly always heard with its reading, and a narrow search touches few of the meter's rows. But either time may be a guess.

@@ -35,6 +35,7 @@ func TellStored(readings []*api.Reading, session SessionID, keys *evidence.Keys)
 		s.Summary, p.Copies = []string{withoutEvidence(chosen)}, []Copy{}
 	}
 	s.Packets = append(s.Packets, p)
+	s.label(chosen.Labels.GetExternalId(), chosen.Labels.GetTags())
 	if len(s.OtherSessions) > 0 {
 		s.Summary = append(s.Summary, fmt.Sprintf("This is the latest reading with that counter, of %s. The table has %s in other sessions.",
 			p.Time.Format(time.DateOnly), english.Plural(len(s.OtherSessions), "more", "more")))

@@ -92,7 +92,7 @@ var reasons = map[api.Reason]string{
 
 // Tell turns the cluster's answer into a story.
 func Tell(lengths frame.Lengths, asked *api.ExplainRequest, e *api.Explanation) Story {
-	s := Story{Version: 1, Packets: []Packet{}, Complete: e.Complete, ExternalID: e.Meter.GetExternalId(), Tags: api.TagMap(e.Meter.GetTags())}
+	s := Story{Version: 1, Packets: []Packet{}, Complete: e.Complete}
 	chosen, others := chooseSession(lengths, asked, e)
 	if chosen.info != nil {
 		s.Session = sessionName(chosen.info.Session)
@@ -125,9 +125,7 @@ func Tell(lengths frame.Lengths, asked *api.ExplainRequest, e *api.Explanation) 
 			" with the meter's address and no legible counter. The meter's history has their times.")
 	}
 	s.Summary = append(s.Summary, aboutSessions(e.Meter, chosen, others)...)
-	if s.ExternalID != "" {
-		s.Summary = append(s.Summary, "The meter's external id is "+s.ExternalID+".")
-	}
+	s.label(e.Meter.GetExternalId(), e.Meter.GetTags())
 	for _, other := range others {
 		s.OtherSessions = append(s.OtherSessions, sessionName(other.info.Session))
 	}
@@ -290,3 +288,9 @@ func enumName(name, prefix string) string {
 }
 
 func sessionName(session uint64) string { return fmt.Sprintf("%016x", session) }
+
+func (s *Story) label(externalID string, tags []*api.Tag) {
+	if s.ExternalID, s.Tags = externalID, api.TagMap(tags); externalID != "" {
+		s.Summary = append(s.Summary, "The meter's external id is "+externalID+".")
+	}
+}
