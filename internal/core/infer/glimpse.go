@@ -1,9 +1,12 @@
 package infer
 
 import (
+	"crypto/subtle"
 	"math/bits"
+	"slices"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/repair"
 )
 
@@ -13,6 +16,8 @@ import (
 type Glimpser struct {
 	*outline
 	outlines outlines
+	picker   Picker
+	match    Match
 
 	guess, best bitset
 	copies      [maxCopies]located
@@ -20,7 +25,7 @@ type Glimpser struct {
 	system      system
 	unknowns    [56]uint16 // fewer than a word has bits, or folding the equations would leave none spare
 
-	expected, rebuilt []byte
+	expected, stream, rebuilt []byte
 }
 
 // located is a copy, with the odds that each pair of its bits is in a burst.
@@ -35,6 +40,50 @@ const spareEquations = 8
 // Glimpse returns the frame that the match's sender has probably sent, or none. It is valid until the next call.
 func (g *Glimpser) Glimpse(copies []repair.Copy, m *Match) repair.Candidate {
 	g.expect(m)
+	return g.mend(copies, m)
+}
+
+// PickAndGlimpse is Glimpse for the match that Picker.PickNear gives, if that is certain. Both are valid until the next call.
+func (g *Glimpser) PickAndGlimpse(copies []repair.Copy, senders []Sender) (*Match, repair.Candidate) {
+	if len(senders) == 1 && g.isNext(copies, &senders[0]) {
+		return &g.match, g.mend(copies, &g.match)
+	}
+	if g.match = g.picker.PickNear(Match{}, copies, senders); !g.match.Certain() {
+		return nil, repair.Candidate{}
+	}
+	return &g.match, g.Glimpse(copies, &g.match)
+}
+
+// isNext reports whether some copy is certainly a sender's next frame, as nearly all are. It asks the guess that a glimpse needs anyway.
+func (g *Glimpser) isNext(copies []repair.Copy, s *Sender) bool {
+	if !s.isPredictable() || s.Elsewhere != nil || s.Trace.Gap(s.Next) <= 0 {
+		return false
+	}
+	g.stream = resize(g.stream, s.Layout.ReadingLen())
+	clear(g.stream)
+	(&frame.Session{Addr: s.Addr, AppSKey: s.AppKey}).KeyStream(1).XOR(g.stream, s.Next)
+	m := &g.match
+	*m = Match{Sender: *s, FCnt: s.Next, Likeness: history.Certain, stream: g.stream}
+	m.Layout, m.Model, m.AppKey = s.Layout.At(int(copies[0].SF)), s.Model.At(s.Trace, s.Next), frame.Key{}
+	g.expect(m)
+	return slices.ContainsFunc(copies, func(c repair.Copy) bool {
+		if len(c.Frame) != m.Layout.Size() {
+			return false
+		}
+		g.best.load(c.Frame)
+		wrong := 0
+		for w := range g.words {
+			wrong += bits.OnesCount64((g.best[w] ^ g.guess[w]) & g.firm[w])
+		}
+		return wrong <= g.certainWithin
+	})
+}
+
+// Forget drops the last match, which may hold a key.
+func (g *Glimpser) Forget() { g.match = Match{} }
+
+// mend follows expect.
+func (g *Glimpser) mend(copies []repair.Copy, m *Match) repair.Candidate {
 	g.used = 0
 	for i := range copies {
 		if data := copies[i].Frame; len(data) == m.Layout.Size() && g.used < maxCopies {
@@ -59,9 +108,7 @@ func (g *Glimpser) expect(m *Match) {
 	var cipher [frame.MaxReadingLen]byte
 	g.expected = resize(g.expected, m.Layout.ReadingLen())
 	g.outline = g.outlines.of(m.Layout, m.Model.Guess(g.expected, m.Trace, m.FCnt))
-	for i, v := range g.expected {
-		cipher[i] = v ^ m.stream[i]
-	}
+	subtle.XORBytes(cipher[:], g.expected, m.stream)
 	data := space[:m.Layout.Size()]
 	m.Layout.PutNwkAddr(data, m.Addr.NwkAddr())
 	m.Layout.PutCipher(data, cipher[:len(g.expected)])

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/lab/sim"
 )
 
 func TestAGlimpseMendsMostCopiesAndIsSeldomWrong(t *testing.T) {
@@ -58,5 +59,27 @@ func BenchmarkGlimpse(b *testing.B) {
 				g.Glimpse(sent[n%len(sent)].copies, matches[n%len(sent)])
 			}
 		})
+	}
+}
+
+func TestPickAndGlimpseGivesWhatItsTwoStepsDo(t *testing.T) {
+	for _, missed := range []uint32{0, 1} {
+		var one, two Glimpser
+		r, agreed, found := newRig(t, frame.Spread, 40), 0, 0
+		for range 300 {
+			sent, stranger := r.suffer(r.send(func(s *sim.Sent) { s.FCnt += missed }), "bytes", 1), r.send(nil).sender
+			if m, _ := one.PickAndGlimpse(sent.copies, []Sender{stranger}); m != nil {
+				t.Fatalf("%x was taken for a stranger's", sent.frame)
+			}
+			if m := r.match(sent); m.Certain() && bytes.Equal(two.Glimpse(sent.copies, m).Frame, sent.frame) {
+				found++
+				if m, got := one.PickAndGlimpse(sent.copies, []Sender{sent.sender}); m != nil && m.FCnt == sent.fcnt && bytes.Equal(got.Frame, sent.frame) {
+					agreed++
+				}
+			}
+		}
+		if agreed != found || missed == 0 && found < 250 {
+			t.Errorf("with %d readings missed, it gave %d of %d frames", missed, agreed, found)
+		}
 	}
 }

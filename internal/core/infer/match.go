@@ -87,13 +87,16 @@ const (
 	possibleCounters
 )
 
+// LikelyAhead is how many counters PickNear tries from Next on.
+const LikelyAhead = 2
+
 func (s *Sender) counters(space []Stretch, of stage) []Stretch {
 	e := cmp.Or(s.Elsewhere, &nowhere)
 	switch of {
 	case likelyCounters:
-		return append(append(space, Stretch{s.Next, 2}), e.Likely...)
+		return append(append(space, Stretch{s.Next, LikelyAhead}), e.Likely...)
 	case nearCounters:
-		return append(space, Stretch{s.Next + 2, 26})
+		return append(space, Stretch{s.Next + LikelyAhead, 28 - LikelyAhead})
 	default:
 		return e.Possible
 	}
@@ -165,9 +168,13 @@ func (p *Picker) pick(best Match, copies []repair.Copy, senders []Sender, last s
 	return best
 }
 
+func (s *Sender) isPredictable() bool {
+	return s.Model != nil && s.Layout.HasChecks() && len(s.Trace) == history.TraceSize(s.Layout.ReadingLen())
+}
+
 // ciphersFor returns the encrypted readings in those copies that s could have sent.
 func (p *Picker) ciphersFor(s *Sender, copies []repair.Copy) [][]byte {
-	if s.Model == nil || !s.Layout.HasChecks() || len(s.Trace) != history.TraceSize(s.Layout.ReadingLen()) {
+	if !s.isPredictable() {
 		return nil
 	}
 	n := 0

@@ -1,6 +1,11 @@
 package infer
 
-import "fernmoor.example/reweave/frame"
+import (
+	"math"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/history"
+)
 
 // An outline says how far each bit of a layout's frames may be taken from a model's guess. It is immutable.
 type outline struct {
@@ -12,6 +17,8 @@ type outline struct {
 	// told are the bits that say anything. The firm ones are hardly ever guessed wrong. Those
 	// of the address and the bare ones of its prefix never are, and are fixed like them.
 	told, firm, fixed bitset
+	// certainWithin is the most firm bits in which a copy may differ, for a likeness of history.Certain.
+	certainWithin int
 	// soft lists the bits that are not fixed, and folded has their columns, with the two words added.
 	soft   []uint16
 	folded []uint64
@@ -57,6 +64,11 @@ func newOutline(c *code, errors [][8]float32) *outline {
 			o.weights[at] = inUnits((1 - wrong) / wrong)
 		}
 	}
+	firm := 0.0
+	for range ones(o.firm[:o.words]) {
+		firm++
+	}
+	o.certainWithin = int(math.Floor((firm - history.Certain*math.Sqrt(max(firm, 1))) / 2))
 	o.listSoft()
 	return o
 }

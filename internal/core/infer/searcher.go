@@ -116,7 +116,7 @@ func (s *Searcher) usual(l *frame.Layout, copies []repair.Copy, m *Match, hints 
 
 // glance returns the sender's frame if its damage is plain to see, or several copies show it between them. That takes a fraction of the time.
 func (s *Searcher) glance(copies []repair.Copy, m *Match, hints repair.Hints) []repair.Candidate {
-	if !m.Certain() {
+	if !m.Certain() || hints.Glimpsed && len(copies) == 1 {
 		return nil
 	}
 	if rebuilt := s.glimpser.Glimpse(copies, m); rebuilt.Likely {

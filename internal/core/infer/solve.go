@@ -108,11 +108,11 @@ func (s *system) pose(c *code, h *heard, doubts []doubt, erased []float32, first
 func (s *system) order(unsorted []move) {
 	s.moves = resize(s.moves, len(unsorted))
 	moves := s.moves
-	var starts [costLimit + 1]uint16
+	var starts [costLimit + 1]uint32
 	for _, m := range unsorted {
 		starts[m.cost+1]++
 	}
-	for cost, sum := 0, uint16(0); cost <= costLimit; cost++ {
+	for cost, sum := 0, uint32(0); cost <= costLimit; cost++ {
 		sum += starts[cost]
 		starts[cost] = sum
 	}
@@ -184,7 +184,7 @@ func (s *system) list(first vec, n, keep int) []choice {
 	if len(choices) <= keep {
 		return choices
 	}
-	var counts [256]uint16
+	var counts [256]uint32
 	for i := range choices {
 		c := &choices[i]
 		c.cost = min(c.cost+s.costOf(c.pivots), int32(len(counts)-1))

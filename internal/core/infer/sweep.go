@@ -27,7 +27,7 @@ func (s *sweep) run(c *chain, share float32, ratios []float32) {
 	s.chain, s.enters, s.stays, s.inside, s.summed = c, resize(s.enters, n), resize(s.stays, n), s.inside[:0], s.summed[:0]
 	s.apart = s.apart[:0]
 	// The likelihood of the cells from k on, after a clear cell and after a burst.
-	quiet, burst, scaled := 1.0, 1.0, 0
+	quiet, burst, scaled, enters, stays := 1.0, 1.0, 0, s.enters[:n], s.stays[:n]
 	for k, enter := n-1, c.enter; k >= 0; k-- {
 		ratio := 1.0
 		if c.width == 2 { // as in the usual kind of damage
@@ -42,9 +42,8 @@ func (s *sweep) run(c *chain, share float32, ratios []float32) {
 		}
 		entered, stayed := enter*ratio*burst, c.stay*ratio*burst
 		quiet, burst = (1-enter)*quiet+entered, (1-c.stay)*quiet+stayed
-		s.enters[k], s.stays[k] = float32(entered)/float32(quiet), float32(stayed)/float32(burst)
+		enters[k], stays[k] = float32(entered/quiet), float32(stayed/burst)
 		if quiet > 1<<40 || burst > 1<<40 {
-			s.enters[k], s.stays[k] = float32(entered/quiet), float32(stayed/burst)
 			_, by := math.Frexp(quiet)
 			quiet, burst, scaled = math.Ldexp(quiet, -by), math.Ldexp(burst, -by), scaled+by
 		}

@@ -95,43 +95,47 @@ func (g *Glimpser) locate(c *located) {
 
 // weigh settles on the likelier value of each bit, and lists the doubtful ones as moves.
 func (g *Glimpser) weigh() {
-	var space [8 * frame.MaxSize]uint16
-	list := append(space[:0], g.soft...)
-	for w := range g.words {
-		var differs uint64
-		for i := range g.used {
-			differs |= g.copies[i].differs[w]
-		}
-		for differs &= g.firm[w]; differs != 0; differs &= differs - 1 {
-			list = append(list, uint16(64*w+bits.TrailingZeros64(differs)))
-		}
-	}
-	var sums [len(space)]int16 // the odds that the guess is right
-	right, weights, shows := sums[:len(list)], g.weights, g.shows
-	for k, at := range list {
-		right[k] = weights[at]
-	}
-	for i := range g.used {
-		c, odds := &g.copies[i], g.copies[i].odds
-		for k, at := range list {
-			differs := -int(c.differs.bit(int(at)))
-			heard := trust.of(int(odds[at/2]) - int(shows[at])&differs) // what it says itself must not count twice
-			right[k] += int16(heard ^ differs - differs)
-		}
-	}
 	// Several copies make the odds wider than a move's cost can hold.
 	s, narrowed := &g.system, bits.Len(uint(g.used-1))&3
-	s.unsorted = resize(s.unsorted, len(list))
-	copy(g.best[:g.words], g.guess[:])
-	for k, unsorted := 0, s.unsorted; k < len(list); k++ {
-		at, odds := list[k], int(right[k])
-		g.best[at>>6] ^= uint64(odds) >> 63 << (at & 63)
-		unsorted[k] = move{at: at, cost: uint8(min(uint(max(odds, -odds))/(perBit/stepsPerBit)>>narrowed, costLimit-1))}
+	s.unsorted = resize(s.unsorted, g.bits)
+	n := 0
+	for w := range g.words {
+		doubtful := ^g.fixed[w]
+		for i := range g.used {
+			doubtful |= g.copies[i].differs[w] & g.firm[w]
+		}
+		if rest := g.bits - 64*w; rest < 64 {
+			doubtful &= 1<<rest - 1
+		}
+		var right [64]int32 // the odds that the guess is, for each doubtful bit in turn
+		for i := range g.used {
+			g.hear(&right, &g.copies[i], w, doubtful)
+		}
+		best, unsorted, weights := g.guess[w], s.unsorted[n:], g.weights[64*w:]
+		n += bits.OnesCount64(doubtful)
+		for k := 0; doubtful != 0; k, doubtful = k+1, doubtful&(doubtful-1) {
+			bit := bits.TrailingZeros64(doubtful)
+			odds := int(right[k&63]) + int(weights[bit])
+			best ^= doubtful & -doubtful & uint64(odds>>63)
+			unsorted[k] = move{at: uint16(64*w + bit), cost: uint8(min(uint(odds^odds>>63)/(perBit/stepsPerBit)>>narrowed, costLimit-1))}
+		}
+		g.best[w] = best
 	}
-	s.order(s.unsorted)
+	s.order(s.unsorted[:n])
 	s.moves = s.moves[:min(len(s.moves), g.equations+glimpseSpares)]
 	for i, m := range s.moves {
 		s.moves[i].cost = uint8(min(int(m.cost)<<narrowed, dearestFlip))
+	}
+}
+
+// hear adds what a copy says of some bits of a word.
+func (g *Glimpser) hear(right *[64]int32, c *located, w int, some uint64) {
+	differing, odds, shows, trust := c.differs[w], c.odds[32*w:], g.shows[64*w:], trust
+	for k := 0; some != 0; k, some = k+1, some&(some-1) {
+		bit := uint(bits.TrailingZeros64(some))
+		differs := -int(differing >> (bit & 63) & 1)
+		heard := trust.of(int(odds[bit/2]) - int(shows[bit])&differs) // what the bit says itself must not count twice
+		right[k&63] += int32(heard ^ differs - differs)
 	}
 }
 

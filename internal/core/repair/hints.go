@@ -28,6 +28,8 @@ type Hints struct {
 	Hurried bool
 	// Brief does so too, and leaves its long shots to a search that is to follow.
 	Brief bool
+	// Glimpsed says that a leader has had its glimpse at each copy, so that a lone one needs no other.
+	Glimpsed bool
 }
 
 // Prefixes counts a fleet's meters, or a fair sample of them, by address prefix.

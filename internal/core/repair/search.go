@@ -29,6 +29,7 @@ type search struct {
 	worked      int  // in all earlier searches
 	likely      bool // a new offer is Likely
 	sure        bool // an offer is so likely that looking further is wasted
+	mostOffers  int
 
 	view    view
 	basis   basis
@@ -40,7 +41,7 @@ type search struct {
 	offered        [maxOffers + 1]pattern
 }
 
-func (s *search) done() bool { return s.sure || s.work >= s.limit || len(s.offers) == maxOffers }
+func (s *search) done() bool { return s.sure || s.work >= s.limit || len(s.offers) >= s.mostOffers }
 
 // common reports whether a kind of damage with this prior gets the expensive steps.
 func (s *search) common(prior float32) bool { return prior <= s.plan.rarest }
@@ -50,7 +51,7 @@ func (s *search) start(c *code, copies []Copy, hints Hints) bool {
 	s.code, s.copies, s.offers, s.offerHashes = c, s.copies[:0], s.offers[:0], s.offerHashes[:0]
 	s.worked, s.work, s.sure, s.movedGain = s.worked+s.work, 0, false, blindGain
 	s.priors.set(hints.DamagePrior)
-	s.sparing = hints.Sparing
+	s.sparing, s.mostOffers = hints.Sparing, maxOffers
 	for _, one := range copies {
 		if len(one.Frame) == c.layout.Size() && len(s.copies) < MaxCopies {
 			s.copies = append(s.copies, one)

@@ -33,6 +33,7 @@ func (s *planner) noise() bool {
 		return marked > burstMarks
 	}
 	s.plan, s.limit, s.least, s.leastBlind = &plans[Quick], quickWork, blindWorth, blindWorth
+	s.mostOffers = 1
 	s.burst.oneBurstFrom(s.bits - tailBits)
 	s.scatter.fewBits(2, blindWorth-blindGain)
 	return len(s.offers) == 0

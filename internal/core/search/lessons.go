@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// lessonsPerSecond bounds the copies that are looked at again, at a few
-	// microseconds each. It renews the damage prior in a few seconds.
-	lessonsPerSecond = 400
+	// lessonsPerSecond bounds the copies that are looked at again, at some
+	// ten microseconds each. It renews the damage prior in a few seconds.
+	lessonsPerSecond = 160
 	// turnEvery is how many lessons pass before a station may give another, so
 	// that no one station decides what is searched for.
 	turnEvery = 8
@@ -30,7 +30,7 @@ type lessons struct {
 	// explained are those that came with their findings, and so need not wait in the queue.
 	explained []*Copy
 	plain     trellis.Learner
-	offered   atomic.Int32 // since the inbox was read
+	offered   atomic.Int32 // since renew
 }
 
 type turn struct {
@@ -43,6 +43,13 @@ func (l *lessons) sample() bool { return l.offered.Add(1) <= lessonsPerSecond/8 
 
 // wanted reports whether sample would take another. It is safe for concurrent use.
 func (l *lessons) wanted() bool { return l.offered.Load() < lessonsPerSecond/8 }
+
+// renew lets sample take more, once a lesson is due.
+func (l *lessons) renew(now time.Duration) {
+	if now >= l.next {
+		l.offered.Store(0)
+	}
+}
 
 func (l *lessons) consider(c *Copy, now time.Duration) {
 	hadTurn := func(t turn) bool { return t.station == c.Report.Station() && now < t.ends }

@@ -308,7 +308,7 @@ func (p *Pool) readInbox(now time.Duration) {
 	arrivals, findings := p.arrivals, p.findings
 	p.arrivals, p.findings, p.roused = nil, nil, false
 	p.inboxMu.Unlock()
-	p.lessons.offered.Store(0)
+	p.lessons.renew(now)
 	for _, f := range findings {
 		p.noteSource(f)
 		for _, t := range f.sources { // their own shards may have parted them meanwhile

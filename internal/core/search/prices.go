@@ -14,6 +14,8 @@ import (
 const (
 	// reward is what a reading is worth. A class that goes without searches loses at most one for each reward that it saves.
 	reward = 50_000_000
+	// earlyReward is what it is worth to have a reading a third of a second sooner. An early search pays if one in three succeeds.
+	earlyReward = 600_000
 	// mostSaved carries a class that pays over a run of bad luck, and is soon spent by one that has stopped paying.
 	mostSaved = 4 * reward
 	// income comes each second whatever is found, so that a quiet node makes every search. A node starts with opening.
@@ -26,6 +28,7 @@ const (
 
 // An account is safe for concurrent use. A race may lose or add one search's worth, which only steers.
 type account struct {
+	reward               int64 // for each find
 	balance              atomic.Int64
 	made, skipped, found atomic.Uint64
 }
@@ -49,7 +52,7 @@ func (a *account) add(work int64) { a.balance.Store(min(max(a.balance.Load()+wor
 func (a *account) noteFind() {
 	if a != nil {
 		a.found.Add(1)
-		a.add(reward)
+		a.add(a.reward)
 	}
 }
 
@@ -103,11 +106,13 @@ func (c class) String() string {
 type prices struct {
 	classes [stageCount][signCount][heardCount]account
 	faint   account       // for letting the copies of the lobby into the pool
+	early   account       // for the brief searches of soonLane
+	crowd   account       // for trying further counters with all the meters at a crowded address
 	paidAt  time.Duration // the pool's lock guards it
 }
 
 func (p *prices) all(yield func(string, *account) bool) {
-	if !yield("faint", &p.faint) {
+	if !yield("faint", &p.faint) || !yield("early", &p.early) || !yield("crowd", &p.crowd) {
 		return
 	}
 	for stage := range stageCount {
@@ -123,8 +128,11 @@ func (p *prices) all(yield func(string, *account) bool) {
 
 func (p *prices) open() {
 	for _, a := range p.all {
+		a.reward = reward
 		a.add(opening)
 	}
+	p.early.reward = earlyReward
+	p.early.add(reward)
 	for stage := range newRangeStage { // these are all that such a meter has, and pay as a rule
 		for heard := range heardCount {
 			p.classes[stage][unpredictableMeter][heard].add(reward)
@@ -150,8 +158,11 @@ func (p *Pool) Yields(tell func(class string, made, skipped, found uint64)) {
 	}
 }
 
-// accountOf returns nil for a search that is always made: one with a known sender, or of a second pass, which is a frame's last chance.
+// accountOf returns nil for a search that is always made: one with a known sender that is not early, or of a second pass, which is a frame's last chance.
 func (p *prices) accountOf(t *task) *account {
+	if t.brief {
+		return &p.early
+	}
 	if t.match.Certain() || slices.ContainsFunc(t.voters, (*Copy).again) {
 		return nil
 	}

@@ -142,8 +142,23 @@ func (w *Worker) identify() (putOff bool) {
 	if w.lane == quickLane && !w.match.Found() && (referred || (len(w.advertised) > 0 || !w.calm()) && w.historyKnowsBetter()) {
 		return true
 	}
-	w.pick(w.picker.Pick)
+	w.pickFurther()
 	return false
+}
+
+// Trying a meter's further counters takes furtherWork for each copy. From crowdFrom meters on, that has a price: nearly all such copies are
+// noise, since a leader names just one meter if it has missed only a few readings.
+const furtherWork, crowdFrom = 5_000, 3
+
+func (w *Worker) pickFurther() {
+	elsewhere := func(s infer.Sender) bool { return s.Elsewhere != nil }
+	if len(w.senders) < crowdFrom || w.copy.again() || slices.ContainsFunc(w.senders, elsewhere) {
+		w.pick(w.picker.Pick)
+	} else if a := &w.prices.crowd; a.allows() {
+		if a.add(int64(-furtherWork * len(w.senders) * len(w.copies))); w.pick(w.picker.Pick) {
+			a.noteFind()
+		}
+	}
 }
 
 // seek looks up the copies that have not been, here or else on other nodes. It reports whether this node has referred any.

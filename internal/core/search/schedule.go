@@ -28,8 +28,8 @@ const (
 	goodLane  // Full searches that succeed often
 	poorLane  // those on one copy with few checks
 	faintLane // and those from no known meter, which are mostly noise
-	// soonLane runs the start of those with a known sender early, while CPU and tag trials allow. That has most of their finds, which
-	// set the 99th percentile. The rest has most of their time, which a sibling usually saves, so only a meter that listens gets it early.
+	// soonLane runs the start of those with a known sender early, while CPU and tag trials allow, and enough succeed. If many
+	// readings have surprises, its finds set the 99th percentile. The rest has most of their time, which a sibling usually saves, so only a meter that listens gets it early.
 	soonLane
 	// eagerLane runs a few of those searches without waiting. Most would prove
 	// needless, so they are rationed: a quiet node is prompt, and a busy one
@@ -70,8 +70,8 @@ const (
 	// leanEagerPrice is what one on a lean frame counts for, since it wastes tag
 	// trials as well as time.
 	leanEagerPrice = 10
-	// knownEagerPrice is for one with a prediction, which takes ten times as long.
-	knownEagerPrice = 50
+	// knownEagerPrice is for one with a prediction, which takes ten times as long and succeeds less often.
+	knownEagerPrice = 100
 )
 
 // job is one search of a group.

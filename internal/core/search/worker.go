@@ -216,6 +216,7 @@ func (w *Worker) searchAs(layout *frame.Layout, effort repair.Effort) (likely bo
 	// Copies whose sender history would have known, and does not, are most often noise.
 	hints.Sparing = !w.calm() || !w.match.Certain() && w.historyKnowsBetter()
 	hints.Hurried, hints.Brief = w.cfg.Level() >= admit.Defer, w.brief
+	hints.Glimpsed = w.match.FCnt-w.match.Next < infer.LikelyAhead && !w.copy.again()
 	return w.propose(layout, w.searcher.Candidates(equations, w.copies, w.match, hints, effort))
 }
 

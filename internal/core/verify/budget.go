@@ -199,7 +199,7 @@ func (b *Budget) FirstCheck(now time.Duration, l *frame.Layout, data []byte, cou
 		return Result{}
 	}
 	t := trials{Counter: counter, layout: l, data: data, meters: []Meter{likeliest}, allowance: 1}
-	t.window(Window)
+	t.try(0, t.guess(likeliest.Next))
 	return t.Result
 }
 

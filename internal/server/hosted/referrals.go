@@ -6,20 +6,42 @@ import (
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard/held"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/server/routing"
 )
 
-// consider serves a referral. The leader knows its frame, or mends it, or leaves it to the search.
-func (t *term) consider(from uint32, body []byte) {
-	var stray control.Stray
-	if stray.UnmarshalVT(body) != nil || !t.env.Router.Map().Has(int(stray.Shard)) {
-		return
+// considerAll serves the referrals among some notes, a few at a time.
+func (t *term) considerAll(from uint32, notes []byte) {
+	space := &t.referrals
+	n, addrs := 0, make([]frame.NwkAddr, 0, len(space))
+	serve := func() {
+		t.leader.Warm(addrs)
+		for i := range n {
+			t.consider(from, &space[i])
+		}
+		n, addrs = 0, addrs[:0]
 	}
+	for kind, body := range routing.EachNote(notes) {
+		if kind != routing.Refer {
+			continue
+		}
+		if space[n] = (control.Stray{}); space[n].UnmarshalVT(body) == nil && t.env.Router.Map().Has(int(space[n].Shard)) {
+			n, addrs = n+1, append(addrs, frame.NwkAddr(space[n].Sender))
+		}
+		if n == len(space) {
+			serve()
+		}
+	}
+	serve()
+}
+
+// consider serves a referral. The leader knows its frame, or mends it, or leaves it to the search.
+func (t *term) consider(from uint32, stray *control.Stray) {
 	for report := range record.Reports(stray.Report) {
 		finding, senders := t.leader.Consider(frame.NwkAddr(stray.Sender), report)
 		if finding != nil {
 			t.vouch(int(stray.Shard), stray.Held, report, finding)
 		} else if len(senders) > 0 {
-			t.mend(search.CopyOf(from, &stray, report, senders))
+			t.mend(search.CopyOf(from, stray, report, senders))
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/retry"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/core/shard/table"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/replica"
@@ -56,7 +57,9 @@ type term struct {
 	delivering bool // the open entry may bring readings
 	splitting  bool // a split is among the commands that are not applied
 
-	heard, told control.Resolution // scratch
+	// Scratch.
+	heard, told control.Resolution
+	referrals   [table.WarmBatch]control.Stray
 }
 
 func (t *term) begin() {
@@ -211,13 +214,11 @@ func (t *term) try(now time.Duration, r routing.Request) {
 
 func (t *term) takeNotes(r routing.Request) {
 	for kind, body := range routing.EachNote(r.Body) {
-		switch kind {
-		case routing.Resolve:
+		if kind == routing.Resolve {
 			t.resolve(body)
-		case routing.Refer:
-			t.consider(r.From, body)
 		}
 	}
+	t.considerAll(r.From, r.Body)
 	r.Reply(nil)
 }
 

@@ -359,6 +359,6 @@ func (t *term) sourcesUnder(p entry.Proof, layout *frame.Layout, rebuilt, search
 	}
 	m := t.shard.Sessions.At(p.Session)
 	keys := m.Keys(p.Usual)
-	sent := Sent{Profile: t.shard.Sessions.Ways().ProfileOf(m, layout.SentBy(&keys), rebuilt), Version: keys.Version, PHY: layout.AppendPHYPayload(nil, rebuilt, &keys, p.FCnt)}
+	sent := Sent{Profile: t.shard.Sessions.Ways().ProfileOf(m, layout.SentBy(&keys), rebuilt), Version: keys.Version, PHY: layout.AppendPHYPayload(make([]byte, 0, frame.MaxSize), rebuilt, &keys, p.FCnt)}
 	return t.sourcesOf(sent.original(rebuilt), m, searched)
 }

@@ -134,11 +134,13 @@ func (t *term) hasOwnKeyStream(addr frame.NwkAddr, session uint64) bool {
 // session. The search may have grouped others with them. The one with most of the tag is where that came from.
 func (t *term) sourcesOf(o repair.Original, m record.Session, searched []byte) (sources []byte) {
 	var best record.Report
+	var most float32
 	for r := range record.Reports(searched) {
-		if best == nil || o.TagEvidence(r.Frame()) > o.TagEvidence(best.Frame()) {
-			best = r
+		if evidence := o.TagEvidence(r.Frame()); best == nil || evidence > most {
+			best, most = r, evidence
 		}
 	}
+	sources = make([]byte, 0, len(searched))
 	c := repair.Circumstances{OwnKeyStream: func() bool { return t.hasOwnKeyStream(m.Addr().NwkAddr(), m.ID()) }, Searched: true}
 	for r := range record.Reports(searched) {
 		if c.Together = occasionOf(best).together(occasionOf(r)); bytes.Equal(r.Frame(), best.Frame()) || o.HasCopy(r.Frame(), c) {

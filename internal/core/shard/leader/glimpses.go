@@ -24,7 +24,6 @@ type glimpses struct {
 	newest  map[frame.NwkAddr]int32 // one more than its place in damaged
 	intact  []frame.NwkAddr
 
-	picker   infer.Picker
 	glimpser infer.Glimpser
 	ahead    table.Prefetch
 
@@ -71,7 +70,11 @@ func (g *glimpses) run(try func(*control.Candidates)) {
 		if len(batch) < len(space) && i < len(g.damaged)-1 || g.shard.Sealed() {
 			continue
 		}
-		g.warm(batch)
+		addrs := make([]frame.NwkAddr, 0, len(space))
+		for _, newest := range batch {
+			addrs = append(addrs, newest.addr)
+		}
+		g.warm(addrs)
 		for _, newest := range batch {
 			if request := g.rebuild(newest); request != nil {
 				try(request)
@@ -85,11 +88,12 @@ func (g *glimpses) run(try func(*control.Candidates)) {
 	}
 }
 
-func (g *glimpses) warm(batch []damagedCopy) {
-	for _, c := range batch {
-		for r := range g.shard.Sessions.FindNwkAddr(c.addr) {
+func (g *glimpses) warm(addrs []frame.NwkAddr) {
+	for _, addr := range addrs {
+		for r := range g.shard.Sessions.FindNwkAddr(addr) {
 			g.ahead.AddBytes(g.shard.Sessions.At(r))
 			g.shard.Traces.Prefetch(&g.ahead, r)
+			g.warmed += g.warmHome(r)
 		}
 	}
 	g.ahead.Read()
@@ -113,7 +117,7 @@ func (g *glimpses) rebuild(newest damagedCopy) *control.Candidates {
 	only, alone := g.onlyMeterAt(newest.addr)
 	rows := []table.Row{only}
 	if !alone || newest.noise {
-		_, rows = g.sieve.sift(newest.addr, scope, g.frames...)
+		_, rows = g.sieve.sift(newest.addr, newest.report.Station(), scope, g.frames...)
 	}
 	g.senders = g.senders[:0]
 	for _, r := range rows {
@@ -128,11 +132,8 @@ func (g *glimpses) rebuildFrom(reports []record.Report, senders []infer.Sender) 
 	for _, r := range reports {
 		g.copies = append(g.copies, repair.Copy{Frame: r.Frame(), SF: r.SF()})
 	}
-	m := g.picker.PickNear(infer.Match{}, g.copies, senders)
-	if !m.Certain() {
-		return nil
-	}
-	found := g.glimpser.Glimpse(g.copies, &m)
+	m, found := g.glimpser.PickAndGlimpse(g.copies, senders)
+	defer g.glimpser.Forget()
 	if found.Frame == nil {
 		return nil
 	}

@@ -158,7 +158,7 @@ func New(shard View, log *entry.Reader, appliedAt, now time.Duration, settings S
 		log: log.NewWriter(cmp.Or(limits.EntryBytes, entry.UsualBytes)), room: admit.NewWindow(now, timing.Hold), recent: newRecent(settings.RecentBytes),
 		troubled: newTroubled(shard.Clock, shard.standingOf),
 	}
-	t.sieve = sieve{View: &t.shard, settings: &t.Settings}
+	t.sieve = sieve{View: &t.shard, settings: &t.Settings, isFar: t.isFar}
 	l := &Leader{term: t, sweeps: sweeps{term: t, at: now + t.skew}}
 	l.keeper.resume(t, now)
 	l.checks = checks{term: t, keeper: &l.keeper, glimpses: &l.glimpses}
@@ -269,6 +269,15 @@ func (l *Leader) Consider(addr frame.NwkAddr, r record.Report) (*record.Finding,
 		return &f, nil
 	}
 	return nil, l.searches.sendersAt(addr, r, l.scopeOf(r, false), false)
+}
+
+// Warm reads what Consider will need at some addresses, so that their cache misses overlap.
+func (l *Leader) Warm(addrs []frame.NwkAddr) {
+	for some := range slices.Chunk(addrs, table.WarmBatch) {
+		l.warmed += l.recent.warm(some)
+		l.warmMeters(len(some), func(i int) frame.NwkAddr { return some[i] })
+		l.glimpses.warm(some)
+	}
 }
 
 // Mend takes a glimpse at a copy for which Consider has given senders. It reports false at once unless that gives

@@ -132,6 +132,11 @@ func (s Ways) Expected(m record.Session, layout *frame.Layout) (record.Usual, bo
 			return header.In(p, 0).InVersion(m.Version()), true
 		}
 	}
+	if k := s.v.kindOf(m); layout.Profile() == frame.Lean && m.Sending() == frame.Full && len(k.otherFormats()) == 0 {
+		if form, ok := frame.FormOf(layout.Size(), cmp.Or(int(k.readingLen), s.v.format.ReadingLen())); ok {
+			return m.Usual().In(frame.Full, form).InVersion(m.Version()), true
+		}
+	}
 	var space [MostWays]Way
 	if ways := s.Append(space[:0], m, layout); len(ways) > 0 && ways[0].Odds <= verify.Expected {
 		return ways[0].Usual, true
