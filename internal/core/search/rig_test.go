@@ -248,13 +248,14 @@ func (r *rig) wait(d time.Duration) {
 }
 
 func (r *rig) tendLobbies() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
 	for number, l := range r.leaders {
-		if l.InLobby() == 0 {
-			continue
-		}
-		for _, request := range r.commit(number).Searches {
+		var requests []*leader.SearchRequest
+		r.locked(func() {
+			if l.InLobby() > 0 {
+				requests = slices.Clone(r.commit(number).Searches)
+			}
+		})
+		for _, request := range requests {
 			r.pools[leaderOf(number)].Add(&search.Copy{Shard: number, Number: request.Number, Report: request.Report, Origin: leaderOf(number) + 1, Request: request})
 		}
 	}
