@@ -22,7 +22,7 @@ func TestAFloodingStationGivesFewLessons(t *testing.T) {
 			fromFlood++
 		}
 	}
-	if l.taken < 3000 || l.taken > 10*lessonsPerSecond+1 || fromFlood > l.taken/turnEvery {
+	if l.taken < 10*lessonsPerSecond*3/4 || l.taken > 10*lessonsPerSecond+1 || fromFlood > l.taken/turnEvery {
 		t.Errorf("%d lessons in 10 s, %d of them from the flood", l.taken, fromFlood)
 	}
 }
