@@ -30,6 +30,9 @@ const speedLasts = 300 * time.Millisecond
 // lasting returns the speed, unless the last look belies it, as after a pause of the whole machine.
 func (m *coreMeter) lasting(s Supply) float64 { return max(m.speed, s.Cores*s.Clock) }
 
+// idle reports whether the node could do as much again.
+func (m *coreMeter) idle() bool { return m.unused > 0.5 }
+
 // full reports whether the node has lately used nearly all that it was offered.
 func (m *coreMeter) full() bool { return m.unused < 0.2 }
 

@@ -102,7 +102,7 @@ func (j *Judge) Assess(o *Observations, now time.Duration) *Assessment {
 		wait.Link = 0
 	}
 	j.peers = judgePeers(j.peers, o, j.meter.mean, j.cores.speed, passed)
-	j.pace.judge(o, wait, j.meter.mean, besidePeers(j.cores.lasting(o.Supply), o.Alive), j.started)
+	j.pace.judge(o, wait, j.meter.mean, besidePeers(j.cores.lasting(o.Supply), o.Alive), j.cores.idle(), j.started)
 
 	a := &Assessment{Started: j.started, Peers: j.peers, Lost: lostPeers(o, j.peers), Wait: j.meter.mean, Relief: j.pace.Relief, LeastRoundTrip: slices.Min(j.meter.trips[:])}
 	a.Cores, a.Speed = cores, j.cores.speed

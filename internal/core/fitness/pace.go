@@ -73,8 +73,8 @@ type pace struct {
 	probation time.Duration
 }
 
-// judge takes the wait at one look, its mean, and the node's speed as a part of its peers'.
-func (p *pace) judge(o *Observations, now, mean Wait, speed float64, started bool) {
+// judge takes the wait at one look, its mean, the node's speed as a part of its peers', and whether its cores are largely idle.
+func (p *pace) judge(o *Observations, now, mean Wait, speed float64, idle, started bool) {
 	elapsed := min(timing.Watch+o.Held, stepAfter/3+1)
 	if p.onTrial = max(0, p.onTrial-elapsed); p.onTrial == 0 && p.Steps <= p.failedAt {
 		p.probation = 0
@@ -118,8 +118,10 @@ func (p *pace) judge(o *Observations, now, mean Wait, speed float64, started boo
 	if p.late = max(0, p.late-time.Duration((1-lateness)*float64(elapsed))); p.late == 0 && mean.Longest() <= limit {
 		p.troubled, p.atStep = 0, 0
 	}
-	if p.Steps > 0 && 2*now.Longest() <= limit && p.hasRoom(o, mean, usual) {
-		if p.well += elapsed; usual.CPU > timing.Late && mean.CPU < roomUnder { // the peers need it as much as it needed them
+	// Its wait is short because it has shed the work. So it takes more than its speed can carry only while the load is light.
+	carries := p.Cause != api.Resource_RESOURCE_CPU || weightAt(speed) >= min(p.Weight()+1, FullWeight)
+	if p.Steps > 0 && (carries || idle) && 2*now.Longest() <= limit && p.hasRoom(o, mean, usual) {
+		if p.well += elapsed; carries && usual.CPU > timing.Late && mean.CPU < roomUnder { // the peers need it as much as it needed them
 			p.well += (leastProbation - stepAfter) * elapsed / stepAfter
 		}
 		p.takeBack(o)
@@ -186,6 +188,14 @@ func lowerMedian[T cmp.Ordered](values []T) T {
 	return values[(len(values)-1)/2]
 }
 
+// weightAt returns what a node can lead at a part of its peers' speed. Following is half of its work, and stays, so at half speed that is nothing.
+func weightAt(speed float64) int {
+	if speed >= equalFrom {
+		return FullWeight
+	}
+	return int(max(FullWeight*(2*speed-1), 0))
+}
+
 // stepDown gives up at once what a processor of that speed cannot carry, and then more if the wait stays.
 // Less work is no cure for a disk or a link, but a disk is allowed a fit of a second.
 func (p *pace) stepDown(o *Observations, cause api.Resource, wait time.Duration, speed float64, grave bool) {
@@ -194,12 +204,11 @@ func (p *pace) stepDown(o *Observations, cause api.Resource, wait time.Duration,
 	switch {
 	case draining, first && cause == api.Resource_RESOURCE_DISK && !grave:
 	case o.Weighed && cause == api.Resource_RESOURCE_CPU:
-		// Following is half of a node's work, and stays. So one at half speed has no time to lead.
-		weight := uint32(max(math.Round(FullWeight*(2*speed-1)), 0))
+		weight := weightAt(speed)
 		if p.onTrial > 0 && p.Steps > 0 { // it was well until it took that step back
 			weight = FullWeight
 		}
-		p.giveUp(max(p.Steps+1, allSteps-weight), cause)
+		p.giveUp(max(p.Steps+1, uint32(allSteps-weight)), cause)
 	default:
 		p.giveUp(allSteps, cause)
 	}

@@ -252,8 +252,23 @@ func TestANodeTakesWorkBackSoonerFromPeersThatAreLate(t *testing.T) {
 	c := newCluster()
 	c.lateUnder(allSteps)
 	c.run(4 * time.Second)
+	c.speeds[0] = 1
 	c.queue(func(node int) time.Duration { return time.Duration(min(node, 1)) * 500 * ms })
 	if c.run(7 * time.Second); c.changes[0] < 4 || c.relief(0).Steps > 0 {
+		t.Errorf("it changed %d times, and has %+v", c.changes[0], c.relief(0))
+	}
+}
+
+// Its peers are late because they have just been given its work.
+func TestANodeThatIsStillSlowAndBusyTakesNothingBack(t *testing.T) {
+	c := newCluster()
+	c.lateUnder(allSteps)
+	c.run(4 * time.Second)
+	c.strain = func(node int, o *Observations) bool {
+		o.CPU, o.Queued = c.now*3/10, time.Duration(min(node, 1))*500*ms
+		return true
+	}
+	if c.run(10 * time.Minute); c.changes[0] != 1 {
 		t.Errorf("it changed %d times, and has %+v", c.changes[0], c.relief(0))
 	}
 }
