@@ -29,7 +29,7 @@ Receipts went from 2% to 6%, since a station that is behind gets them promptly, 
 | Before the change | 33,900 | 23,600 | 70% |
 | With it | 40,000, 38,300 and 48,500 | 30,800, 30,300 and 33,600 | 77%, 79% and 69% |
 
-**The aim of 100% is missed.** The rest is spread over receipts, the index and the feeds, which have rests of their own and do not draw on spare time yet. A fit is a fixed cost, so it weighs less on a larger node. These stations also keep their backlog in memory and take no turns, unlike an agent.
+**The aim of 100% was missed then,** and [is nearly met now](measuring-speed.md#the-minute-of-refusals-after-an-overload). The rest is spread over receipts, the index and the feeds, which have rests of their own and do not draw on spare time yet. A fit is a fixed cost, so it weighs less on a larger node. These stations also keep their backlog in memory and take no turns, unlike an agent.
 
 ## Spare time
 

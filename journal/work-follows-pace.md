@@ -1,5 +1,7 @@
 # Work follows each machine's pace
 
+[A measure of speed](measuring-speed.md) has since replaced the rules here for a slow processor.
+
 ## The problem
 
 A dead node cost the cluster nothing, and a slow one wrecked it. With one of three nodes at half its core and the load at 60% of capacity, recovery within 10 s fell from 98% to 79%, and receipts took 37 s at p99. The node kept all its leaders, and `status` said `healthy`.
