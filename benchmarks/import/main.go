@@ -33,6 +33,7 @@ type cli struct {
 	Settle       time.Duration `default:"10s" help:"How long to go on counting the bytes written after the import."`
 	CoresPerNode int           `default:"4"`
 	Shards       int
+	ServeFlags   string `help:"More flags for each node."`
 	Operate      bool   `help:"Import a file with the program's own command, and then time export, backup, restore and a rebuild."`
 	Dir          string `help:"Keep the cluster here. By default it is temporary."`
 }
@@ -61,7 +62,9 @@ func (c *cli) run(ctx context.Context) (err error) {
 		}
 		defer os.RemoveAll(c.Dir)
 	}
-	cluster, err := localcluster.Start(ctx, localcluster.Config{Dir: c.Dir, Binary: c.Binary, CoresPerNode: c.CoresPerNode, Shards: c.Shards})
+	cluster, err := localcluster.Start(ctx, localcluster.Config{
+		Dir: c.Dir, Binary: c.Binary, CoresPerNode: c.CoresPerNode, Shards: c.Shards, ServeFlags: func(uint32) []string { return strings.Fields(c.ServeFlags) },
+	})
 	if err != nil {
 		return err
 	}
