@@ -28,7 +28,7 @@ const bytesPerCall = 3 << 20
 
 // callInOrder makes a call that changes meters under a ticket, so that a try
 // which it has given up on cannot undo a later call. A change of leader voids the
-// tickets in flight, so a repeat runs alone among the calls that share turns: it
+// tickets in flight, so a call that fails again and again runs alone among those that share turns: it
 // is then quick, and the load that moved the leader eases. It also returns what each failed try says that it did, or nil for one whose answer was lost.
 func callInOrder[Response any](ctx context.Context, c *Client, turns *sync.RWMutex, method string, request func(ticket []byte) api.Message) (
 	response *Response, aborted []*Response, err error,
@@ -43,12 +43,18 @@ func callInOrder[Response any](ctx context.Context, c *Client, turns *sync.RWMut
 		return callNoting[Response](ctx, c, method, request(ticket.GetTicket()), func(err error) { aborted = append(aborted, detailOf[Response](err)) })
 	}
 	const leastRounds = 10 // on a busy cluster, one may take all the patience
+	// One change of leader voids every call in flight, and for each to run alone would leave the nodes half idle for seconds.
+	const sharedRounds = 3
 	response, err = try(turns.RLocker())
 	giveUp, shards := time.Now().Add(c.options.Patience), c.liveShards()
 	for round := 0; status.Code(err) == codes.Aborted && (round < leastRounds || time.Now().Before(giveUp)); round++ {
 		aborted = append(aborted, cmp.Or(detailOf[Response](err), new(Response)))
 		sleep(ctx, backoff(round, 500*time.Millisecond))
-		response, err = try(turns)
+		if round < sharedRounds {
+			response, err = try(turns.RLocker())
+		} else {
+			response, err = try(turns)
+		}
 		if now := c.liveShards(); now > shards { // each split voids tickets too, and a run of them ends by itself
 			round, giveUp, shards = 0, time.Now().Add(c.options.Patience), now
 		}
