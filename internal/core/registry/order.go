@@ -33,6 +33,7 @@ type generation struct {
 	// lists are the commands with many meters, which would cost a cache miss each in the map.
 	lists   []changedList
 	listed  int    // meters in them
+	tangled bool   // lists have proved dearer than the map, and are no longer kept
 	latest  uint64 // of all those readings
 	began   uint64
 	slowest time.Duration // the greatest age of a ticket that was admitted
@@ -43,7 +44,11 @@ type changedList struct {
 	meters  []uint64 // sorted
 }
 
-const longList = 64 // meters
+const (
+	longList = 64 // meters
+	// A command is compared with at most mostTangled lists. Many importers, whose EUIs are in no order, would bring thousands.
+	mostTangled = 16
+)
 
 // A generation lasts twice as long as calls are taking. So memory follows the
 // meters in flight, and an import's calls do not outlive it however many there are.
@@ -98,23 +103,48 @@ func (o *Order) Admit(now uint64, encoded []byte) *control.Result {
 
 func (g *generation) add(reading uint64, sorted []uint64) {
 	g.latest = max(g.latest, reading)
-	if len(sorted) >= longList {
+	if len(sorted) >= longList && !g.tangled {
 		g.lists, g.listed = append(g.lists, changedList{reading, sorted}), g.listed+len(sorted)
 		return
 	}
-	for _, eui := range sorted {
-		g.changed[eui] = reading
+	g.addToMap(changedList{reading, sorted})
+}
+
+func (g *generation) addToMap(l changedList) {
+	for _, eui := range l.meters {
+		g.changed[eui] = max(g.changed[eui], l.reading)
 	}
 }
 
 func (g *generation) overtakes(reading uint64, sorted []uint64) bool {
-	return g.latest > reading && (slices.ContainsFunc(sorted, func(eui uint64) bool { return g.changed[eui] > reading }) ||
-		slices.ContainsFunc(g.lists, func(l changedList) bool { return l.reading > reading && intersect(l.meters, sorted) }))
+	if g.latest <= reading {
+		return false
+	}
+	compared := 0
+	for _, l := range g.lists {
+		if l.reading <= reading || l.meters[0] > sorted[len(sorted)-1] || l.meters[len(l.meters)-1] < sorted[0] {
+			continue
+		}
+		if compared++; compared > mostTangled && len(sorted) >= longList {
+			g.untangle()
+			break
+		} else if intersect(l.meters, sorted) {
+			return true
+		}
+	}
+	return len(g.changed) > 0 && slices.ContainsFunc(sorted, func(eui uint64) bool { return g.changed[eui] > reading })
+}
+
+func (g *generation) untangle() {
+	for _, l := range g.lists {
+		g.addToMap(l)
+	}
+	g.lists, g.listed, g.tangled = nil, 0, true
 }
 
 func (g *generation) remembered() int { return len(g.changed) + g.listed }
 
-// intersect reports whether two sorted lists have a meter in common. It leaps over long runs of either, which is all that a list in order has.
+// intersect reports whether two sorted lists have a meter in common. It leaps over long runs of either.
 func intersect(a, b []uint64) bool {
 	const leap = 8
 	for len(a) > 0 && len(b) > 0 && a[0] != b[0] {

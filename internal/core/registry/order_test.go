@@ -147,3 +147,33 @@ func TestALongSlowImportIsNeverRefusedAndThenForgotten(t *testing.T) {
 		t.Error("after forgetting, only a new ticket should be good")
 	}
 }
+
+func TestLongListsAreOrderedJustAsSingleMetersAre(t *testing.T) {
+	var refused, tangled int
+	for seed := range uint64(20) {
+		order, random, last := NewOrder(1, 0), rand.New(rand.NewPCG(seed, 0)), map[uint64]time.Duration{}
+		for now := time.Duration(200); now < 500; now++ {
+			reading, from, span := now-time.Duration(random.Uint64N(2+10*seed)), random.Uint64N(1<<17), uint64(1)<<(7+random.IntN(20))
+			euis := make([]uint64, 1+random.IntN(3*longList))
+			for i := range euis {
+				euis[i] = from + random.Uint64N(span)
+			}
+			want := !slices.ContainsFunc(euis, func(eui uint64) bool { return last[eui] > reading })
+			if admits(order, now, reading, euis...) != want {
+				t.Fatalf("seed %d: the call at %d should be admitted: %t", seed, now, want)
+			} else if !want {
+				refused++
+				continue
+			}
+			for _, eui := range euis {
+				last[eui] = reading
+			}
+		}
+		if order.young.tangled {
+			tangled++
+		}
+	}
+	if refused < 100 || tangled == 0 || tangled == 20 {
+		t.Errorf("%d calls were refused, and %d orders gave up their lists, which shows too little", refused, tangled)
+	}
+}
