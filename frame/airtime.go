@@ -23,6 +23,13 @@ func BitsPerSymbol(sf int) int {
 	return sf
 }
 
+// SymbolOf numbers the LoRa symbol that carries a frame's bit at spreading factor sf (7 to 12). The first
+// SF-7 nibbles share a block with the radio's header, and symbol k of a block has bit k of each of its nibbles.
+func SymbolOf(bit, sf int) int {
+	rows := BitsPerSymbol(sf)
+	return (bit/4+rows-(sf-MinSF))/rows*4 + bit%4
+}
+
 // Airtime returns how long onAirSize bytes, any radio CRC included, take at
 // spreading factor sf (7 to 12), with LoRaWAN's usual settings: 125 kHz, coding
 // rate 4/5, an explicit header and a preamble of 8 symbols.

@@ -1649,7 +1649,9 @@ type Stray struct {
 	// The whole seconds that it has waited: in the search on any node, and for its second pass.
 	WaitedS uint32 `protobuf:"varint,5,opt,name=waited_s,json=waitedS,proto3" json:"waited_s,omitempty"`
 	// The record.Epoch in which its shard took it in.
-	Epoch         uint32 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint32 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// In a look-up: it is for search.AddressesNear.
+	Near          bool `protobuf:"varint,60,opt,name=near,proto3" json:"near,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1724,6 +1726,13 @@ func (x *Stray) GetEpoch() uint32 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *Stray) GetNear() bool {
+	if x != nil {
+		return x.Near
+	}
+	return false
 }
 
 type TypesRequest struct {
@@ -2184,14 +2193,15 @@ const file_peer_proto_rawDesc = "" +
 	"Resolution\x12\x12\n" +
 	"\x04held\x18\x01 \x03(\x04R\x04held\x12\x18\n" +
 	"\afinding\x18\x02 \x01(\fR\afinding\x12\x18\n" +
-	"\avouched\x18\x03 \x01(\fR\avouched\"\x92\x01\n" +
+	"\avouched\x18\x03 \x01(\fR\avouched\"\xa6\x01\n" +
 	"\x05Stray\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12\x16\n" +
 	"\x06report\x18\x03 \x01(\fR\x06report\x12\x16\n" +
 	"\x06sender\x18\x04 \x01(\rR\x06sender\x12\x19\n" +
 	"\bwaited_s\x18\x05 \x01(\rR\awaitedS\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\rR\x05epoch\"Z\n" +
+	"\x05epoch\x18\x06 \x01(\rR\x05epoch\x12\x12\n" +
+	"\x04near\x18< \x01(\bR\x04near\"Z\n" +
 	"\fTypesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x124\n" +
 	"\aorigins\x18\x02 \x03(\v2\x1a.reweave.control.v1.OriginR\aorigins\"P\n" +

@@ -256,3 +256,31 @@ func TestAnIndexThatGrowsIsNotInMemoryTwice(t *testing.T) {
 		t.Errorf("the heap grew by %d bytes, as the index went from %d to %d", grown, old, ix.Bytes())
 	}
 }
+
+func TestNearQueriesFindASenderThoughEachFingerprintHasAWrongSymbol(t *testing.T) {
+	f := newFleet(17, 100, shiftedLog)
+	n := trained(f, 1500)
+	symbolOf := func(_, bit int) int { return frame.SymbolOf(bit, 8) }
+	var whole, exact, near int
+	for _, s := range f.send(100) {
+		addr, _ := s.session()
+		cipher := s.cipher()
+		if !slices.Contains(n.lookUp(nil, cipher), addr.NwkAddr()) {
+			continue
+		}
+		for _, m := range *n.index.table.Load().masks.Load() {
+			masked := m.appendBits(nil)
+			bit := masked[len(masked)/2]
+			cipher[bit/8] ^= 1 << (bit % 8)
+		}
+		if whole++; slices.Contains(n.lookUp(nil, cipher), addr.NwkAddr()) {
+			exact++
+		}
+		if slices.Contains(n.index.Senders(nil, n.index.QueriesNear(nil, func(int) []byte { return cipher }, symbolOf, 0)), addr.NwkAddr()) {
+			near++
+		}
+	}
+	if whole < 80 || exact > 0 || 20*near < 19*whole { // the masks overlap, so one may have two
+		t.Errorf("of %d senders, exact queries find %d and near ones %d", whole, exact, near)
+	}
+}

@@ -84,8 +84,8 @@ func (w *Worker) identifyPlain() trellis.Identity {
 // searchPlain is search for plain frames.
 func (w *Worker) searchPlain() {
 	who := w.identifyPlain()
-	if !who.Certain {
-		w.seek()
+	if !who.Certain && !w.seek() && len(w.unsought) > 0 {
+		w.seekNear(w.unsought[0])
 	}
 	w.senderKnown = who.Certain
 	early := w.lane != plainLane

@@ -33,6 +33,7 @@ type Worker struct {
 	*task    // the one being searched
 	hand     hand
 	searched time.Duration
+	nearAt   time.Duration // see seekNear
 	solver   *repair.Solver
 	searcher *infer.Searcher
 	picker   infer.Picker
@@ -178,6 +179,9 @@ func (w *Worker) search(effort repair.Effort) (likely bool) {
 	}
 	if w.match.Certain() {
 		return w.searchAs(w.match.Layout.Code(), effort)
+	}
+	if effort != repair.Quick && !w.match.Found() {
+		w.seekNear(w.voters[0])
 	}
 	likely = w.searchAs(layout, effort)
 	if unsure && !likely && effort != repair.Quick && otherCode(layout) != nil {

@@ -274,7 +274,11 @@ func (n *node) sendResolution(number int, resolution *control.Resolution) {
 }
 
 func (n *node) seek(stray *control.Stray) (referred bool) {
-	for _, addr := range search.Addresses(n.history.index, n.meters.lengths, stray.Report) {
+	addresses := search.Addresses
+	if stray.Near {
+		addresses = search.AddressesNear
+	}
+	for _, addr := range addresses(n.history.index, n.meters.lengths, stray.Report) {
 		stray.Sender = uint32(addr)
 		n.sendReferral(stray)
 		referred = true

@@ -1,0 +1,63 @@
+package search
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/history"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/trellis"
+)
+
+// A weak interferer spoils some symbols all along a frame, and so often hits the address and both fingerprints.
+// Such a copy is looked up once more, with every value of each symbol under a fingerprint. See journal/damaged-addresses.md.
+
+// One such look-up takes about 25 µs. A worker makes one in nearEvery at most, and may save up for nearBurst.
+const nearEvery, nearBurst = 2 * time.Millisecond, 200 * time.Millisecond
+
+// seekNear does that for a copy which is not a stray, if there is CPU to spare.
+func (w *Worker) seekNear(c *Copy) {
+	if now := w.now(); c.Request != nil && w.nearAt <= now && w.calm() && w.cfg.Predicts() {
+		stray := w.stray(c)
+		stray.Near, w.nearAt = true, max(w.nearAt, now-nearBurst)+nearEvery
+		w.cfg.Seek(stray)
+	}
+}
+
+// AddressesNear is Addresses for such a copy. So many queries find some strangers, so it takes only addresses like the one that is shown.
+func AddressesNear(index *history.Index, lengths frame.Lengths, r record.Report) []frame.NwkAddr {
+	const mostFlips = 8 // which one stranger in 19 is within
+	data, sf := r.Frame(), int(r.SF())
+	if sf < frame.MinSF || sf > frame.MaxSF {
+		return nil
+	}
+	var space [frame.MaxReadingLen]byte
+	layout := frame.Default().Layout(frame.Plain)
+	cipher := func(n int) []byte { return trellis.Cipher(data, n) }
+	symbolOf := func(n, bit int) int { return frame.SymbolOf(8*(len(data)-record.MICBytes-n)+bit, sf) }
+	if r.CRC() == api.RadioCRC_RADIO_CRC_ABSENT {
+		if layout, _ = lengths.Layouts(len(data)); layout == nil {
+			return nil
+		}
+		var early *frame.Layout
+		cipher = func(n int) []byte {
+			if !frame.Carries(len(data), n) {
+				return nil
+			}
+			early = frame.FullLayout(len(data), n, 0).InVersion(frame.EarlyVersion)
+			return early.AppendCipher(space[:0], data)
+		}
+		symbolOf = func(_, bit int) int { return frame.SymbolOf(early.ReadingBit(bit), sf) }
+	}
+	shown := layout.NwkAddr(data)
+	queries := index.QueriesNear(make([]history.Query, 0, 512), cipher, symbolOf, shown)
+	var found []frame.NwkAddr
+	for some := range slices.Chunk(queries, 32) {
+		index.Warm(some)
+		found = index.Senders(found, some)
+	}
+	return slices.DeleteFunc(found, func(addr frame.NwkAddr) bool { return bits.OnesCount32(uint32(addr^shown)) > mostFlips })
+}
