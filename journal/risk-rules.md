@@ -103,3 +103,97 @@ So the buckets still count all of the risk, and [the sum](../docs/risk.md#the-su
 
 The price rises with each expected cost, and falls with time, until those costs equal an allowance. That allowance is the shard's whole income while the bucket is full, and an eighth of it when the bucket is half full. A new leader's price settles within about a minute. A new cluster's buckets are full, so a large fleet recovers a few points more in its first days than later.
 While further copies of a frame may still come, the price is four times as high.
+
+## Counters that are tried
+
+| frame | counters that are tried, relative to the expected one |
+|---|---|
+| A rebuilt frame | From 4 below to 27 above. If the frame is probably right, from 128 below to 127 above. [After an outage](../docs/history.md#backlogs), also the open counters up to 2,048 below, and those that other meters have leapt to. If history has found the counter, only that one. |
+| A clean frame | From 128 below to 127 above. After an outage, the counter that continues the meter's backlog, or that has leapt as far as the others', comes first. Then about a million above, 4,096 further below, and the counters 0 to 4,095 of a meter that has restarted. |
+| A clean frame in a profile that the meter neither sends nor is registered with | From 4 below to 27 above. Then, in the background, about a million above, and as far below as for any clean frame. Of several frames that wait at an address, only the last to be searched goes beyond 16,000 above a known counter. |
+| A clean frame in a version that is not expected | As for any clean frame. Beyond 127 above, it waits for a second frame, or until its meter has been silent for 8 to 12 hours. |
+| A clean `plain` frame | From 32,768 below to 32,767 above, and for a backlog [some unused counters further below](../docs/risk.md#plain). Then about a million above, 131,072 further below, and the counters 0 to 131,071. |
+
+The far guesses also cover counters that the meter has skipped, and go 16 times as far for a meter that was imported with no counter.
+Guesses that are not made as a frame arrives run in the background. If the [risk budget](../docs/risk.md) cannot pay for them, what they find is delivered when a second frame confirms it, or when the budget has saved enough.
+
+## Changes of firmware
+
+Only the tag tells `lean`, `spread` and `full` frames apart, the two forms of a `full` frame, and the [versions](../docs/frame.md#versions). Each way of reading a frame is a trial of its own, and is paid from the same buckets.
+All frames get the way that the meter was last heard in. Clean frames, and candidates that are probably right, then get its registered profile, the other versions and, at [nearby counters](../docs/frame.md#counters), the other profiles.
+A change of profile or version costs at most a few failed trials on the meter's first new frame, and none afterwards.
+
+Version 3 has the same 52 bits of tag in other places, so a trial still risks 2⁻⁵² and [the sum](../docs/risk.md#the-sum) is the same. With a tag of 8 bits, 185 of 50,000 wrong frames passed, where the formula gives 195.
+It adds one more way for each form of `full`: a foreign frame of a usual size costs a meter up to 10 trials in place of 8, from the same buckets.
+
+## Plain frames that wait
+
+Any other frame is [kept](../docs/meters.md#late-keys) with the reason `unconfirmed`. It expires unless it matches, and one of those cases comes to hold.
+A frame that also matches another meter's used counter may be taken for a replay, and one that matches two expected counters waits. So a chance match can [cost a real frame](../docs/known-issues.md#lost-readings), but hardly unless two meters at one address are in step.
+
+A failed trial is charged only if a match would have delivered the frame. The buckets for `plain` are replicated with the shard, so no restart refills them.
+A frame stakes one trial for each meter at its address that expects its counter, and is believed only while its bucket can well pay that. Only [so many meters may share an address](../docs/meters.md#sessions) that full buckets can pay their stake.
+
+If 0.1% of the traffic is foreign, that risks about 0.00015 wrong deliveries a year, of the 0.00019 that `plain` has before any surplus. [The journal](plain-risk.md#the-buckets) has the arithmetic.
+
+A list with wrong keys makes each meter's first frame fail. Once the bucket for imported counters is below 40%, further first frames wait, so that the bucket lasts for the corrected list.
+A sound meter's first frame among them is delivered with its second, or after 8 to 12 hours of silence. Putting the right keys has the frames tried again, and forgives the stations that heard them.
+
+A station that forges frames is soon shut out. Real frames that only this station heard are then delivered in pairs, once the second has come. They stay kept if it forges frames with nearby counters too.
+
+## Damage that the radio misses
+
+LoRa's CRC passes up to one damaged copy in 900, nearly always because the damage lies in the MIC's last two bytes and the CRC beside them. At 27 million unmodified meters that is four failed trials a second, which no share of the cap could pay for.
+But those frames are right apart from their MICs, so they were no risk, and the MIC's first byte shows that. Once several stations' failures have taken a quarter of a bucket, or a repair has had a test, a shard begins to *test* failures by these rules:
+
+1. A counter gets one test while it is among its meter's next 32, and one while it is skipped. A replicated *mark* records that.
+2. A test costs nothing if the MIC's first byte is right. Otherwise it costs 32 trials one time in 32, by a draw that only the network key can foretell. So a wrong frame pays one trial on average.
+3. What a station learns from tests makes its later guesses likelier, so every trial then costs 1.07 times as much. After one restore or accepted loss that is 1.21, and 6.6% more after each further one. The price allows for one restore that the cluster does not know of. Each further one of that kind can add 6.6% to the risk.
+
+So [the sum](../docs/risk.md#the-sum) does not change. [The journal](plain-refund.md) has the proof.
+
+The copies whose other bytes are damaged are a real risk, and the surplus pays for them. These figures are for 27 million unmodified meters, with 12% of copies damaged and 0.1% of the traffic foreign:
+
+| the simulator's damage | such copies a second | wrong deliveries a year, of the 0.00083 that the cluster earns |
+|---|---|---|
+| `bytes` | 0.03 | 0.0005 |
+| `symbols` | 0.075 | 0.0007 |
+
+Clean frames can still wait in these cases:
+
+- Damage is half as frequent again as that for several days, or the repair of tagged frames leaves no surplus for as long.
+- Many meters that share addresses are in step. A damaged copy that comes before any clean one is then a real trial for each of the others.
+- A lone frame lies far from any reading, and [far further back than its wait explains](../docs/known-issues.md#lost-readings). A damaged copy is a real trial at any neighbour's old counter that is open, so at 27 million meters that bucket is seldom over half full.
+- A shard's buckets hold under 256 trials, as when 27 million meters have over 120 shards. Such a shard makes no tests.
+- A shard has 8,192 marks, of which one station can have half. A mark is dropped when its meter moves on, so those of dead meters stay.
+
+## Repair of plain frames
+
+The search proposes *bodies* for a damaged `plain` frame. A body is a frame without its MIC, and comes with up to eight MICs to accept. The leader judges them by these rules:
+
+1. It tries the bodies in turn, and stops at the first match. The counter must be one that would be [expected](../docs/risk.md#plain) of a single intact frame.
+2. A body that fails costs one trial for each of its MICs. It is not kept.
+3. An attempt can be its counter's [test](../docs/risk.md#damage-that-the-radio-misses), under the same marks. A body then costs nothing if its MIC is *near*, which means that it resembles a copy's so closely that at most one wrong body in 64 would. Otherwise it costs 32 times as much, one time in 32.
+
+The received CRC and the meter's history earn no credit, since a station can forge both. They only make failures rare. So the cap holds however wrong the search's chances are. [The journal](plain-repair-risk.md) has the proof.
+
+A seventh bucket pays for these trials. It is replicated, divided and shared among stations as the other six are, and its only income is the surplus that they have no room for. So repair delays no clean frame.
+
+| fleet, all of it unmodified | trials a second that are left for repair |
+|---|---|
+| 500,000 hourly meters | Nearly all of the cluster's 0.113 |
+| 27 million meters, with `bytes` damage | About 0.06 |
+| 27 million meters, with `symbols` damage | About 0.015 |
+
+At 27 million meters that is at most one trial for 20,000 lost readings. So a body is tried only if its chance of being right is worth its expected cost, at a *price* that each shard sets for itself.
+The price rises until the expected costs equal the income. A new cluster's buckets are full, so a large fleet recovers a few points more in its first days than later.
+
+Repair takes less in these cases:
+
+- In a mixed fleet, a storm can leave no surplus. Repair of `plain` frames then lives on its bucket, and slows down as that empties.
+- A meter that has yet to deliver a reading is repaired only while the bucket is over half full, since its keys may be wrong.
+- A shard has room for 8,192 marks of repair, beside those of clean frames. Without room, or after ten restores and accepted losses, an attempt gets no test.
+
+Tests raise the price of a tag's trials too, by 7%. [Recovery](../docs/recovery.md) has the shares of readings that are recovered.
+
+A node uses a station's [received CRCs](../docs/station.md) only while those of its last three checked clean frames were right. It removes any other from a damaged report, and [counts it](../docs/monitoring.md#metrics).

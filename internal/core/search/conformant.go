@@ -13,7 +13,7 @@ import (
 func (w *Worker) searchConformant(who trellis.Identity) {
 	effort, layout := repair.Quick, w.cfg.Format.Layout(frame.Plain)
 	switch level := w.cfg.Level(); {
-	case w.lane == plainLane && level == admit.Calm: // a longer list takes more time, and no more risk
+	case w.lane == plainLane && level == admit.Calm && who.Match.Model != nil: // a longer list takes more time, and no more risk
 		effort = repair.Deep
 	case w.lane == plainLane:
 		effort = repair.Full
@@ -30,7 +30,10 @@ func (w *Worker) searchConformant(who trellis.Identity) {
 	listing := w.searcher.List(w.copies, m, w.trellis.Header(), effort)
 	w.begin(layout)
 	w.request.Early, w.likely = effort == repair.Quick, true
-	w.request.Listing = &control.Listing{Session: m.Session, Addr: uint32(m.Addr), Fcnt: m.FCnt, Confirmed: who.Listens, Readings: listing.Readings, Chances: listing.Chances}
+	w.request.Listing = &control.Listing{
+		Session: m.Session, Addr: uint32(m.Addr), Fcnt: m.FCnt, Confirmed: who.Listens,
+		Readings: listing.Readings, Chances: listing.Chances, Unusual: w.lore.Load().UnusualFlags(),
+	}
 	if m.Model != nil {
 		w.request.ExpectedSession, w.request.ExpectedNext, w.request.Expected = m.Session, m.FCnt+1, w.searcher.Expected()
 	}

@@ -49,6 +49,8 @@ type Totals struct {
 	// RepairMean is RepairRisk without the luck of the draws. It would tell what they hide, so it is counted only under HoldRepairPrice.
 	RepairMean float64
 	Starved    uint64 // frames whose guesses were cut short
+	// Proved counts the listings of conformant frames that held, and Unproved the last ones that did not.
+	Proved, Unproved uint64
 }
 
 // Budget limits one shard's failed tag trials. The risk it allows up to any

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"bytes"
 	"math"
 	"math/bits"
 	"slices"
@@ -27,8 +28,9 @@ const (
 	// purseShare is the purse's part of the searches' income. Each doubling recovers a fifth of a point more,
 	// and leaves less of the surplus that a large fleet's clean frames need.
 	purseShare = 0.4
-	// headerBits of the MIC show that a copy's flags are damaged, and were the usual ones.
-	headerBits = 12
+	// headerBits of the MIC show that a copy's flags are damaged, and were the usual ones. rarityBits
+	// suffice for flags that look usual amid damage, and the rarity of others in the fleet counts towards those.
+	headerBits, rarityBits = 16, 10
 
 	ctrlAt, foptsAt, micLen = 5, 8, 4
 )
@@ -43,6 +45,8 @@ type Readings struct {
 	Clear   []byte
 	Chances []float32
 	Early   bool // further copies may come
+	// Unusual is the share of the fleet's frames that have other flags than are usual for their meters.
+	Unusual float64
 	// Copies all have one size, which must fit a reading.
 	Copies [][]byte
 	// Evidence is infer.Evidence for those. WholeTag is the least that it gives a tag which some copy has whole.
@@ -67,6 +71,11 @@ func (b *Budget) Conformant(now time.Duration, r *Readings) (sent []byte, ok boo
 		p.spend(r.Station, failed*trial)
 		b.purse.spent += failed
 		b.totals.FailedTrials, b.totals.Risk = b.totals.FailedTrials+uint64(math.Ceil(failed)), b.totals.Risk+failed*trial
+	}
+	if sent != nil {
+		b.totals.Proved++
+	} else if !r.Early {
+		b.totals.Unproved++
 	}
 	return sent, sent != nil
 }
@@ -203,25 +212,34 @@ func (j *judge) weigh(i int, enough float64) float64 {
 	return math.Log2(ratio / float64(len(headers)))
 }
 
-// settleHeader returns the frame that j.payload was sent in, if the copies show that.
+// settleHeader returns the frame that j.payload was sent in, if the copies show that. The tag has proved the reading, so this only
+// keeps the standard frame right. Without the MIC, damage can make other flags look usual, and nothing rules that out.
 func (j *judge) settleHeader() []byte {
+	const nearFlips, rivalBits = 10, 8
+	rivalled := false
 	for _, heard := range j.Copies {
-		h := j.headerIn(heard)
 		for other := range byte(16) {
-			sent := j.send(header{h.flags ^ other, h.fopts})
+			h := j.headerIn(heard)
+			h.flags ^= other
+			sent := j.send(h)
 			if _, micFlips := j.fewestFlips(sent); micFlips == 0 {
 				return sent
+			} else if micFlips <= nearFlips && h.flags != j.usualFlags() && !rivalled {
+				_, mic := j.Evidence(sent)
+				rivalled = mic >= rivalBits
 			}
 		}
 	}
-	if j.tagAt() > foptsAt+1 {
+	if rivalled || j.tagAt() > foptsAt+1 {
 		return nil
 	}
 	sent := j.send(header{flags: j.usualFlags()})
-	if slices.ContainsFunc(j.Copies, func(heard []byte) bool { return j.headerIn(heard).flags == j.usualFlags() }) {
+	if slices.ContainsFunc(j.Copies, func(heard []byte) bool { return bytes.HasPrefix(heard, sent[:j.tagAt()]) }) {
 		return sent
 	}
-	if _, mic := j.Evidence(sent); mic >= headerBits {
+	_, mic := j.Evidence(sent)
+	looksUsual := slices.ContainsFunc(j.Copies, func(heard []byte) bool { return j.headerIn(heard).flags == j.usualFlags() })
+	if mic >= headerBits || looksUsual && max(mic, 0)-math.Log2(j.Unusual) >= rarityBits {
 		return sent
 	}
 	return nil

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 
 var (
@@ -34,7 +36,7 @@ func tagged(reading []byte, changes ...func(*frame.Uplink)) []byte {
 func proposing(heard []byte, readings ...[]byte) *Readings {
 	return &Readings{
 		Station: 1, Session: &tagging, TagKey: tagKey, FCnt: 77, Clear: slices.Concat(readings...), Chances: slices.Repeat([]float32{1 / float32(len(readings))}, len(readings)),
-		Copies: [][]byte{heard}, WholeTag: infer.WholeTagEvidence(1),
+		Unusual: 0.05, Copies: [][]byte{heard}, WholeTag: infer.WholeTagEvidence(1),
 		Evidence: func(sent []byte) (tag, mic float64) {
 			return infer.Evidence([]repair.Copy{{Frame: heard, SF: 8}}, sent, len(readings[0]))
 		},
@@ -67,6 +69,8 @@ func TestWhatProvesAConformantFrame(t *testing.T) {
 		"a damaged flag, and no MIC":          {spoilt(flagged(usual), -4, 0), nil},
 		"an unusual flag, and the MIC":        {spoilt(acked, 20, 30), acked},
 		"the same, though it looks usual":     {flagged(acked), acked},
+		"a hidden flag, and most of the MIC":  {spoilt(flagged(acked), -1, 0), nil},
+		"a flag hidden amid damage":           {spoilt(spoilt(flagged(acked), 6, 8), -4, 0), nil},
 		"an unusual flag, and no MIC":         {spoilt(acked, -4, 0), nil},
 		"FOpts, and the MIC":                  {spoilt(commands, 20, 30), commands},
 		"FOpts, and no MIC":                   {spoilt(commands, -4, 0), nil},
@@ -128,4 +132,26 @@ func TestNoChancesRaiseTheStakesBeyondTheIncome(t *testing.T) {
 	if spent := b.Totals().Risk / income; !(spent > 0.9*purseShare && spent < 1.1*purseShare) {
 		t.Errorf("failures took %v of the searches' income, want %v", spent, purseShare)
 	}
+}
+
+func TestFlagsAmidDamageAreTakenForUsualInAFleetThatSetsNone(t *testing.T) {
+	reading := make([]byte, 20)
+	r := proposing(spoilt(spoilt(tagged(reading), 6, 8), -4, 0), reading)
+	r.Unusual = 1e-4
+	if got, _ := NewBudget(0, 1000).Conformant(0, r); !bytes.Equal(got, tagged(reading)) {
+		t.Errorf("got %x", got)
+	}
+}
+
+func TestAFlagThatDamageHasClearedIsRestored(t *testing.T) {
+	knownbug.Expect(t, "hidden-flag-in-a-conformant-frame", func() error {
+		reading := make([]byte, 20)
+		sent := tagged(reading, func(u *frame.Uplink) { u.Header.ACK = true })
+		heard := spoilt(sent, -4, 0)
+		heard[ctrlAt] &^= 0x20
+		if got, ok := NewBudget(0, 1000).Conformant(0, proposing(heard, reading)); ok && !bytes.Equal(got, sent) {
+			return fmt.Errorf("the standard frame is %x, and %x was sent", got, sent)
+		}
+		return nil
+	})
 }

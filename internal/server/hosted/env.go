@@ -81,15 +81,16 @@ type env struct {
 	// group returns nil for one that has no replica here.
 	group func(number int) *Group
 
-	shardsHere atomic.Int32 // that are live
-	disk       atomic.Pointer[space.Disk]
-	fleet      fleet
-	risk       riskTotals
-	micTrials  atomic.Uint64 // that failed
-	repairs    repairTotals
-	openedAt   time.Duration // all that the log held then came in an earlier process
-	pauses     pauses
-	epoch      latestEpoch
+	shardsHere       atomic.Int32 // that are live
+	disk             atomic.Pointer[space.Disk]
+	fleet            fleet
+	risk             riskTotals
+	micTrials        atomic.Uint64 // that failed
+	proved, unproved atomic.Uint64 // as in verify.Totals
+	repairs          repairTotals
+	openedAt         time.Duration // all that the log held then came in an earlier process
+	pauses           pauses
+	epoch            latestEpoch
 	// importingUntil is a time of the Process, shortly after a shard last took many new sessions.
 	importingUntil atomic.Int64
 	behindAt       atomic.Int64 // see Set.BehindAt

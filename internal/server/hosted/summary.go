@@ -124,6 +124,8 @@ func (s *Shard) summarize() {
 	env.risk.add(totals.FailedTrials-s.reported.FailedTrials, totals.Risk-s.reported.Risk)
 	env.micTrials.Add(totals.PlainFailedTrials - s.reported.PlainFailedTrials)
 	env.repairs.add(totals, s.reported)
+	env.proved.Add(totals.Proved - s.reported.Proved)
+	env.unproved.Add(totals.Unproved - s.reported.Unproved)
 	s.reported = totals
 }
 
@@ -175,6 +177,11 @@ func (set *Set) FailedMICTrials() uint64 { return set.env.micTrials.Load() }
 // RepairTrials returns the trials that this node's leaders have earned for repairing plain frames, have expected to lose, and have been charged.
 func (set *Set) RepairTrials() (earned, expected, charged float64) {
 	return set.env.repairs.add(verify.Totals{}, verify.Totals{})
+}
+
+// ConformantRepairs returns how many of those this node's leaders have proved, and how many they have given up.
+func (set *Set) ConformantRepairs() (proved, unproved uint64) {
+	return set.env.proved.Load(), set.env.unproved.Load()
 }
 
 // Prefixes has a bit for each address prefix in this node's shards.

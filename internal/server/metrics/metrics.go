@@ -133,6 +133,18 @@ func (n *Node) WatchPlainRepair(trials func() (earned, expected, charged float64
 		func() float64 { return float64(crcsDropped()) })
 }
 
+// WatchConformantRepair shows a wrong fleet key, under which no repair is proved.
+func (n *Node) WatchConformantRepair(repairs func() (proved, unproved uint64)) {
+	for i, result := range [...]string{"proved", "unproved"} {
+		promauto.With(n.registry).NewCounterFunc(prometheus.CounterOpts{
+			Name: "reweave_conformant_repairs_total", Help: "Damaged conformant frames whose tags were weighed.", ConstLabels: prometheus.Labels{"result": result},
+		}, func() float64 {
+			proved, unproved := repairs()
+			return float64([...]uint64{proved, unproved}[i])
+		})
+	}
+}
+
 // LookedUp counts the copies in a peer's list of wanted ones.
 func (n *Node) LookedUp(copies int) { n.lookedUp.Add(float64(copies)) }
 

@@ -49,6 +49,7 @@ func busyNode() *Node {
 	n.WatchLevel(func() admit.Level { return admit.Batch })
 	n.WatchWaiting(func() int { return 12e6 })
 	n.WatchPlainRepair(func() (_, _, _ float64) { return 3, 2, 1 }, func() uint64 { return 4 })
+	n.WatchConformantRepair(func() (_, _ uint64) { return 9, 1 })
 	n.SetFsync(time.Millisecond)
 	n.led.update(n.status)
 	return n
@@ -60,7 +61,8 @@ func TestScrape(t *testing.T) {
 		`reweave_readings_total{outcome="clean"}`:                   10,
 		`reweave_reports_unrecoverable_total{reason="too_damaged"}`: 3,
 		`reweave_sessions`: 7,
-		`reweave_alerts`:   4,
+		`reweave_conformant_repairs_total{result="proved"}`: 9,
+		`reweave_alerts`: 4,
 		`reweave_problems{kind="silence",risk="losing"}`:          1,
 		`reweave_problems{kind="other",risk="at_risk"}`:           1,
 		`reweave_consumer_lag_readings{consumer="bill\"ing\n"}`:   15,

@@ -134,6 +134,7 @@ func (n *Node) Open() (err error) {
 	n.metrics.WatchLevel(n.intake.Level)
 	n.metrics.WatchWaiting(n.replicas.WaitingBytes)
 	n.metrics.WatchPlainRepair(n.replicas.RepairTrials, n.intake.CRCsDropped)
+	n.metrics.WatchConformantRepair(n.replicas.ConformantRepairs)
 	n.pulse = pulse.New(n.phases())
 
 	steered := steering.Node{

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,6 +26,7 @@ func (c *checks) tryConformant(now time.Duration, request *control.Candidates) b
 	n := len(listing.Readings) / max(len(listing.Chances), 1)
 	var copies []repair.Copy
 	readings := verify.Readings{Station: lastOf(request.Reports).Payer(), FCnt: listing.Fcnt, Clear: listing.Readings, Chances: listing.Chances, Early: request.Early}
+	readings.Unusual = cmp.Or(float64(listing.Unusual), 1)
 	for r := range record.Reports(request.Reports) {
 		data := r.Frame()
 		if len(data) == len(lastOf(request.Reports).Frame()) && len(copies) < repair.MaxCopies && !slices.ContainsFunc(readings.Copies, func(o []byte) bool { return slices.Equal(o, data) }) {

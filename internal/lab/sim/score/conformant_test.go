@@ -16,7 +16,7 @@ func TestConformantFramesSurviveCollisionsOnStockGateways(t *testing.T) {
 		fleet := fleetOf(frame.Conformant)
 		s, _ := sim.NewScenario("storm", fleet.Layout().OnAirSize())
 		readings, _ := sim.OpenSource(source, frame.DefaultReadingLen)
-		s.Seed, s.Profile, s.Model, s.Rate, s.Duration, s.Noise, s.FOpts = fleet.Seed, fleet.Profile, "day/fit", 1000, 2*time.Second, 0.05, 0.03
+		s.Seed, s.Profile, s.Model, s.Rate, s.Duration, s.Noise, s.FOpts, s.ADRACKReq = fleet.Seed, fleet.Profile, "day/fit", 1000, 2*time.Second, 0.05, 0.03, 0.03
 		s.Population = sim.Population{Sources: []sim.Source{readings}, Earlier: sim.DefaultEarlier, Missed: sim.DefaultMissed}
 		g, err := sim.NewGenerator(s)
 		if err != nil {

@@ -14,7 +14,7 @@ import (
 
 type readingCount int
 
-func (c *readingCount) delivered(sim.ReadingID, []byte, bool) { *c++ }
+func (c *readingCount) delivered(sim.ReadingID, []byte, []byte, bool) { *c++ }
 func (*readingCount) worked(uint64, time.Duration)            {}
 
 func (*readingCount) proposed(uint64, *control.Candidates) {}

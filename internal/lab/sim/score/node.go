@@ -24,7 +24,7 @@ import (
 
 // observer hears what a node does.
 type observer interface {
-	delivered(id sim.ReadingID, payload []byte, late bool)
+	delivered(id sim.ReadingID, payload, phy []byte, late bool)
 	worked(report uint64, took time.Duration)
 	proposed(report uint64, c *control.Candidates)
 }
@@ -103,7 +103,7 @@ func (n *node) read(stored []byte) {
 	meter, _ := n.meters.fleet.Meter(frame.EUI64(reading.DevEui))
 	id := sim.ReadingID{Meter: meter, FCnt: reading.Fcnt}
 	n.meters.note(id, reading.Payload)
-	n.delivered(id, reading.Payload, n.late)
+	n.delivered(id, reading.Payload, reading.PhyPayload, n.late)
 }
 
 // must is for reading what this process has just written.

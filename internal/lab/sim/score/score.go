@@ -197,11 +197,19 @@ func (r *run) ask(rival Rival, id uint64) {
 func (r *run) worked(report uint64, took time.Duration) { r.offers[report].of.took += took }
 
 // delivered compares a reading with the truth.
-func (r *run) delivered(id sim.ReadingID, payload []byte, late bool) {
+func (r *run) delivered(id sim.ReadingID, payload, phy []byte, late bool) {
 	s := r.byID[id]
-	if s == nil || s.delivered || !bytes.Equal(payload, r.fleet.AppendPayload(nil, s.Sent[0])) {
+	if s == nil || s.delivered || !bytes.Equal(payload, r.fleet.AppendPayload(nil, s.Sent[0])) || !r.isStandardFrame(phy, payload, s) {
 		r.tally.wrong++
 		return
 	}
 	s.delivered, s.late = true, late
+}
+
+func (r *run) isStandardFrame(phy, reading []byte, of *subject) bool {
+	session := r.fleet.Session(of.Meter)
+	return slices.ContainsFunc(of.Sent, func(t *sim.Transmission) bool {
+		sent, _ := frame.AppendPHYPayload(nil, &session, r.fleet.Uplink(t, &session, reading)) // a log has only valid uplinks
+		return bytes.Equal(phy, sent)
+	})
 }

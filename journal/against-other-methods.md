@@ -1,0 +1,20 @@
+# Against other methods
+
+
+    go run ./experiments/rivals --seed 9301 --seeds 1 --lost 4000 --tables rivals --plot docs/recovery.svg
+
+These logs have random payloads and the project's own damage. The figures are good to about 1.5 points.
+
+![Share recovered by each method](../docs/recovery.svg)
+
+| recovered, % | `lean`, `bytes` | `lean`, `symbols` | `strong`, `bytes` | `strong`, `symbols` |
+|---|---|---|---|---|
+| Majority vote | 0.3 / 10.4 | 0.6 / 12.7 | 0.2 / 10.2 | 0.6 / 13.5 |
+| Bit search, as in OPR | 3.6 / 23.2 | 6.8 / 31.5 | 3.5 / 23.0 | 7.2 / 32.7 |
+| Chunk splicing, as in ECCR | 4.5 / 27.2 | 5.7 / 29.0 | 6.1 / 31.1 | 7.1 / 33.7 |
+| Ideal splicing, which bounds those methods | 6.8 / 35.4 | 7.9 / 36.0 | 7.2 / 36.2 | 8.5 / 37.2 |
+| Reweave | 46.5 / 64.0 | 65.6 / 77.4 | 82.6 / 89.1 | 94.5 / 96.6 |
+
+The rivals are this project's own implementations, and use Reweave's frames and checks. OPR (Balanuta et al., MobiSys 2020) also uses
+the signal's strength across the packet, which stock gateways do not report. ECCR is described in arXiv 2109.05193. None of them can help a packet that only one station heard,
+and on a normal day that is nine in ten of the lost ones.
