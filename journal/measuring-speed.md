@@ -45,6 +45,7 @@ I had expected the backlog to come from waste at the new leaders, but their prof
 ## What failed
 
 - **A node that shared its core with two busy loops had 0.57 of it, and took a leader back after 2 s.** Its wait was short because it had shed the work, and its peers were late because they had taken it, which is the rule for coming back quickly. It now takes more than its speed can carry only while half of its supply is idle.
+- **On a machine with no idle time, the supply is only what a node has used.** `TestStarvedNodeKeepsItsGroups`, which pauses a node between bursts, then failed three runs of three beside busy loops. A look with no queue now ends the evidence, since the node has caught up. Peers no longer overrule sooner a node that calls itself slow, which had shown no gain.
 - A full node reads its sockets last, so its round trips reached 300 ms in the even overload. They no longer count against its link while its queue is the longer.
 
 ## The minute of refusals after an overload

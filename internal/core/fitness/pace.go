@@ -64,6 +64,7 @@ const (
 type pace struct {
 	Relief
 	late, well time.Duration // what counts towards the next step, each way
+	byCPU      bool          // the last late look was for want of a core
 	troubled   time.Duration // since this trouble began
 	atStep     time.Duration // the wait at the last step of this trouble
 	// onTrial is what is left of provenAfter, since the node last took work back.
@@ -107,11 +108,15 @@ func (p *pace) judge(o *Observations, now, mean Wait, speed float64, idle, start
 		if p.onTrial > 0 { // its speed is in no doubt
 			counts = max(counts, elapsed)
 		}
-		p.late += counts
+		p.late, p.byCPU = p.late+counts, cause == api.Resource_RESOURCE_CPU
 		if p.late >= stepAfter && (cause == api.Resource_RESOURCE_CPU || p.stillLate(o, now)) {
 			p.stepDown(o, cause, mean.Longest(), speed, now.Disk >= timing.Queue)
 		}
 		return
+	}
+	// On a machine with no idle time, the supply is only what the node has used. One that has caught up did not want more.
+	if p.byCPU && !o.Pressed() {
+		p.late = 0
 	}
 	// A full node's wait swings round the limit, so a look that is nearly late makes up for little.
 	limit := max(timing.Late, lateFactor*usual.Longest())

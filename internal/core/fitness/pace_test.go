@@ -322,13 +322,17 @@ func TestPeersOverruleANodeThatIsTooStarvedToJudgeItself(t *testing.T) {
 	}
 }
 
-func TestPeersOverruleSoonerANodeThatHasSaidHowSlowItIs(t *testing.T) {
+// Where other programs take all idle time, a node that is paused seems to have been offered nothing.
+func TestANodeThatCatchesUpAfterEachPauseKeepsItsWork(t *testing.T) {
 	c := newCluster()
-	c.speeds[0] = 0.1
-	c.run(time.Second)
-	c.strain = func(node int, _ *Observations) bool { return node > 0 }
-	if c.run(900 * ms); !c.last[1].Peers[0].Overruled {
-		t.Errorf("a peer has %+v", c.last[1].Peers[0])
+	c.strain = func(node int, o *Observations) bool {
+		if node == 0 && c.now%(400*ms) == 0 {
+			o.Held, o.Supply.Cores = time.Second, 0.05
+		}
+		return true
+	}
+	if c.run(time.Minute); c.moved() {
+		t.Errorf("the nodes changed their minds %v times", c.changes)
 	}
 }
 

@@ -29,15 +29,12 @@ func (w *witness) look(peer *control.Beacon, trip time.Duration, own Wait, speed
 	if w.age += passed; peer != w.last {
 		w.last, w.age, w.gap = peer, 0, w.age
 	}
-	wait, counts := max(w.age, w.gap, trip), passed
-	if peer.Speed > 0 && speed > 0 {
-		evidence := evidenceOf(float64(peer.Speed) / speed)
-		if counts = max(passed, time.Duration(float64(passed)*evidence)); evidence == 0 {
-			wait = w.age // only silence belies its word, since a long queue delays beacons too
-		}
+	wait := max(w.age, w.gap, trip)
+	if peer.Speed > 0 && float64(peer.Speed) >= equalFrom*speed { // then only silence belies its word: a long queue delays beacons too
+		wait = w.age
 	}
 	if !peer.Unfit && wait > max(timing.Alive, lateFactor*own.Longest()) {
-		if w.late = min(w.late+counts, stepAfter); w.late == stepAfter {
+		if w.late = min(w.late+passed, stepAfter); w.late == stepAfter {
 			w.left = leastProbation
 		}
 	} else {
