@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
@@ -75,5 +76,23 @@ func TestANewLeaderListsTheWorstServedAtOnce(t *testing.T) {
 	r.must(r.state.Check())
 	if worst := Worst(r.state); len(worst) != 20 || worst[0].Lost != 30 || worst[19].Lost != 11 || worst[0].Recovered != 1 {
 		t.Errorf("the worst served are %v", worst)
+	}
+}
+
+// A tombstone, a cold session and a restore each raise a session's next counter with no reading.
+func TestRescuesStayWithTheirCountersThroughAJump(t *testing.T) {
+	for name, jump := range map[string]func(*counters.Sets){
+		"a join":    func(s *counters.Sets) { s.CloseBelow(0, 10, false, 0) },
+		"a raise":   func(s *counters.Sets) { s.Raise(0, 11, 0) },
+		"a witness": func(s *counters.Sets) { s.Close(0, 12, 0) },
+	} {
+		r := newRig(t)
+		m := r.putFleet(1)[0]
+		r.rebuild(m, 0, 1, 100)
+		r.rebuild(m, 1, 1, 100)
+		jump(r.state.counters)
+		if err := r.state.accounts.Check(&r.state.totals); err != nil {
+			t.Errorf("after %s: %v", name, err)
+		}
 	}
 }

@@ -114,6 +114,7 @@ func New(format *frame.Format, readings, verdicts record.Feed) *State {
 		Rows: s.sessions.Table(), TypeOf: s.sessions.TypeOf, IsOpen: s.isOpen, OpenFrom: s.counters.OpenFrom,
 		IntervalMs: s.sessions.IntervalMs, LeastIntervalMs: s.sessions.LeastIntervalMs,
 	})
+	s.counters.BeforeJump = stats.Rescued(s.accounts).EmptyRow
 	s.delivery, s.lifecycle = delivery{parts: &s.parts, readings: readings, verdicts: verdicts}, lifecycle{parts: &s.parts}
 	return s
 }

@@ -68,6 +68,8 @@ type Sets struct {
 	limits Limits
 	live   func() uint64
 	pace   pace
+	// BeforeJump, if set, is told before anything but Take may raise a session's next counter.
+	BeforeJump func(table.Row)
 	// endedRecoveries is set from level 7 on: see recoveries.go.
 	endedRecoveries bool
 }
@@ -206,6 +208,7 @@ func (s *Sets) Close(r table.Row, fcnt uint32, clock time.Duration) {
 	}
 	if s.State(r, fcnt) == Open {
 		var unknownFrame [16]byte
+		beforeJump(s, r)
 		s.Take(r, &Frame{FCnt: fcnt, PHY: unknownFrame[:]}, clock)
 		if s.digests.forget(r, s.at(r), fcnt); fcnt < 2 {
 			s.edit(r).micEnds()[fcnt] = 0
@@ -250,9 +253,18 @@ func (s *Sets) Register(r table.Row, counterUnknown, revived bool, clock time.Du
 	}
 }
 
+func beforeJump(s *Sets, r table.Row) {
+	if s.BeforeJump != nil {
+		s.BeforeJump(r)
+	}
+}
+
 // Raise moves a session's next counter, but only forward: see Lower. The counters that it
 // passes stay open, for the frames that are on their way.
 func (s *Sets) Raise(r table.Row, next uint32, clock time.Duration) {
+	if next > s.at(r).Next() {
+		beforeJump(s, r)
+	}
 	s.keepOpen(r, next, false, clock)
 	s.edit(r).advance(next)
 }

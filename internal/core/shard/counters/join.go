@@ -65,6 +65,7 @@ const mostInDay = 8640 // counters, at the 1% of airtime that a meter may take
 const FurthestBacklog = 7 * mostInDay
 
 func (s *Sets) join(r table.Row, b set, before uint64, clock time.Duration) {
+	beforeJump(s, r)
 	settleHandover(s, r)
 	a := s.copyOf(r)
 	open, accountedFrom := a.open().and(b.open()), max(a.accountedFrom(), b.accountedFrom())

@@ -26,8 +26,6 @@ func (as *Accounts) Join(r, other table.Row, join func()) {
 	if theirs := slices.Clone(as.Ledgers.of(other)); theirs.horizon() > 0 && as.Ledgers.of(r).met() == 0 {
 		copy(as.Ledgers.edit(r)[horizonAt:], theirs[horizonAt:])
 	}
-	m := record.Session(as.sessions.Rows.At(r))
-	Rescued(as).moveToLedger(r, m, Rescued(as).latest(m))
 	join()
 	as.Overview.forget(r)
 	if lowest, inWindow := record.Session(as.sessions.Rows.At(r)).LowestDelivered(); found && (!inWindow || first < lowest) {

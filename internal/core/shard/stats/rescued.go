@@ -79,6 +79,12 @@ func (rc RescuedCounters) leaving(m record.Session, next uint32) byte {
 	return rc.latest(m) &^ (0xff >> min(next-m.Next(), latestBits))
 }
 
+// EmptyRow moves all of a session's rescues to its ledger. It must come before its next counter is raised with no BeforeSlide.
+func (rc RescuedCounters) EmptyRow(r table.Row) {
+	m := record.Session(rc.as.sessions.Rows.At(r))
+	rc.moveToLedger(r, m, rc.latest(m))
+}
+
 // moveToLedger takes some of latest's bits.
 func (rc RescuedCounters) moveToLedger(r table.Row, m record.Session, set byte) {
 	for ; set != 0; set &= set - 1 {
