@@ -88,7 +88,7 @@ const (
 )
 
 // LikelyAhead is how many counters PickNear tries from Next on.
-const LikelyAhead = 2
+const LikelyAhead = 3
 
 func (s *Sender) counters(space []Stretch, of stage) []Stretch {
 	e := cmp.Or(s.Elsewhere, &nowhere)
@@ -125,8 +125,8 @@ func (p *Picker) Pick(best Match, copies []repair.Copy, senders []Sender) Match 
 	return p.pick(best, copies, senders, possibleCounters)
 }
 
-// PickNear is Pick for senders that have missed one reading at most. Where none
-// of them sent the copies, it takes a fifth of the time.
+// PickNear is Pick for senders that have missed two readings at most. Where none
+// of them sent the copies, it takes a fraction of the time.
 func (p *Picker) PickNear(best Match, copies []repair.Copy, senders []Sender) Match {
 	return p.pick(best, copies, senders, likelyCounters)
 }

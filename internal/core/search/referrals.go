@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/core/shard/arrivals"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/trellis"
@@ -214,15 +215,18 @@ func (g *group) referred() bool {
 }
 
 // Addresses returns the addresses, other than the one that it shows, of the meters
-// that were expected to send what a frame carries.
-func Addresses(index *history.Index, lengths frame.Lengths, r record.Report) []frame.NwkAddr {
-	queries := Queries(make([]history.Query, 0, 32), index, lengths, r)
+// that were expected to send what a frame carries. See seekNear for near.
+func Addresses(index *history.Index, lengths frame.Lengths, styles arrivals.Styles, r record.Report, near bool) []frame.NwkAddr {
+	if near {
+		return AddressesNear(index, lengths, r)
+	}
+	queries := Queries(make([]history.Query, 0, 32), index, lengths, styles, r)
 	index.Warm(queries)
 	return index.Senders(nil, queries)
 }
 
-// Queries appends those that find a report's Addresses, in every layout that it may have.
-func Queries(dst []history.Query, index *history.Index, lengths frame.Lengths, r record.Report) []history.Query {
+// Queries appends those that find a report's Addresses, in every layout of some styles that it may have.
+func Queries(dst []history.Query, index *history.Index, lengths frame.Lengths, styles arrivals.Styles, r record.Report) []history.Query {
 	data := r.Frame()
 	if plain := frame.FormatOf(frame.DefaultReadingLen).Layout(frame.Plain); r.CRC() != api.RadioCRC_RADIO_CRC_ABSENT {
 		// Nobody need have registered its length.
@@ -230,7 +234,9 @@ func Queries(dst []history.Query, index *history.Index, lengths frame.Lengths, r
 	}
 	var space [frame.MaxReadingLen]byte
 	lookUp := func(l *frame.Layout) {
-		dst = index.Queries(dst, l.AppendCipher(space[:0], data), l.NwkAddr(data))
+		if styles.Has(l) {
+			dst = index.Queries(dst, l.AppendCipher(space[:0], data), l.NwkAddr(data))
+		}
 	}
 	lean, strong := lengths.Layouts(len(data))
 	if lean != nil && slices.Contains(lengths, lean.ReadingLen()) {

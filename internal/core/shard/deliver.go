@@ -117,11 +117,12 @@ func (d *delivery) deliver(o *offer) counters.Receipt {
 	d.readKeys(&keys, o, m)
 	fcnt, lead := o.Frame.FCnt, int32(o.Frame.FCnt-m.Next())
 	d.phy = o.layout.AppendPHYPayload(d.phy[:0], o.data, &keys, fcnt)
-	o.PHY, o.profile = d.phy, d.sessions.Ways().ProfileOf(m, o.layout.SentBy(&keys), o.data)
+	sent := o.layout.SentBy(&keys)
+	o.PHY, o.profile = d.phy, d.sessions.Ways().ProfileOf(m, sent, o.data)
 	f.EUI, f.Session, f.FCnt, f.Frame = m.EUI(), m.ID(), fcnt, o.data
 	receipt, reason := d.take(o, m)
 	if f.Reason = reason; receipt.First() {
-		d.arrived.Add(o.layout, o.data)
+		d.arrived.Add(sent, o.data)
 		d.appendReading(o, m, &keys)
 		d.learnKeys(o, m)
 	} else if !o.Rebuilt && (reason == api.Reason_REASON_UNSPECIFIED || reason == api.Reason_REASON_COUNTER_USED) {

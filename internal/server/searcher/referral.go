@@ -10,12 +10,9 @@ import (
 // Seek looks a copy up in this node's index of senders, and refers it to the
 // shard of each meter that may have sent it. It reports whether there were any.
 func (s *Searcher) Seek(stray *control.Stray) (referred bool) {
-	lengths, addresses := s.node.Intake.Lengths(), search.Addresses
-	if stray.Near {
-		addresses = search.AddressesNear
-	}
+	lengths := s.node.Intake.Lengths()
 	for r := range record.Reports(stray.Report) {
-		for _, addr := range addresses(s.node.Historian.Index, lengths, r) {
+		for _, addr := range search.Addresses(s.node.Historian.Index, lengths, s.cfg.Arrivals.Styles(), r, stray.Near) {
 			stray.Sender = uint32(addr)
 			s.refer(stray)
 			referred = true

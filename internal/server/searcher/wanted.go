@@ -129,7 +129,7 @@ func (s *Searcher) lookUp(copies []wantedCopy, asked func(shard int) bool) {
 	for i, c := range copies {
 		hashes = arrivals.AppendHashes(hashes, c.report.Frame())
 		if s.node.Historian.Predicts() {
-			queries = search.Queries(queries, index, lengths, c.report)
+			queries = search.Queries(queries, index, lengths, s.cfg.Arrivals.Styles(), c.report)
 		}
 		ends[i+1] = len(queries)
 	}

@@ -64,7 +64,7 @@ func FuzzWanted(f *testing.F) {
 		copies, shards := parseWanted(list)
 		shards.has(len(list))
 		for _, c := range copies {
-			if found := search.Addresses(index, frame.Lengths{format.ReadingLen()}, c.report); len(found) > 0 {
+			if found := search.Addresses(index, frame.Lengths{format.ReadingLen()}, arrivals.AllStyles, c.report, false); len(found) > 0 {
 				t.Errorf("an empty index knows %v", found)
 			}
 			if layout := c.report.Layout(format); layout != nil {

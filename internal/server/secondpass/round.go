@@ -14,6 +14,7 @@ import (
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/search"
+	"fernmoor.example/reweave/internal/core/shard/arrivals"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/passes"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -229,7 +230,7 @@ func (r *round) looksForeign(u *control.Unexplained) bool {
 
 // sendersOf returns the addresses of the meters that history expects to have sent a report, the one that it shows included.
 func (w *Worker) sendersOf(u *control.Unexplained) []frame.NwkAddr {
-	queries := search.Queries(make([]history.Query, 0, 32), w.Index, w.Lengths(), u.Report)
+	queries := search.Queries(make([]history.Query, 0, 32), w.Index, w.Lengths(), arrivals.AllStyles, u.Report)
 	for i := range queries {
 		queries[i] = queries[i].AtAnyAddress()
 	}

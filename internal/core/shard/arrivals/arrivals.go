@@ -21,6 +21,8 @@ var le = binary.LittleEndian
 type Table struct {
 	// A cell holds an address below the hash of a few bytes of its frame.
 	cells []uint64
+	// entered counts frames only until they are enough for Styles.
+	styles, entered atomic.Uint32
 }
 
 const (
@@ -35,7 +37,7 @@ func New() *Table { return Within(8 * cells) }
 
 // Within returns one of at most so many bytes.
 func Within(bytes int) *Table {
-	return &Table{hugepage.Make[uint64](min(cells, 1<<bits.Len(uint(bytes/16))))}
+	return &Table{cells: hugepage.Make[uint64](min(cells, 1<<bits.Len(uint(bytes/16))))}
 }
 
 func (a *Table) cell(hash uint64) *uint64 { return &a.cells[hash>>42&uint64(len(a.cells)-1)] }
@@ -68,11 +70,13 @@ func (a *Table) Warm(hashes []uint64) (sum byte) {
 type Batch struct {
 	hashes []uint64
 	addrs  []frame.NwkAddr // by hash
+	styles Styles
+	frames uint32
 }
 
-// Add notes a frame.
+// Add notes a frame, with the layout in which it was sent.
 func (b *Batch) Add(layout *frame.Layout, data []byte) {
-	b.hashes = AppendHashes(b.hashes, data)
+	b.hashes, b.styles, b.frames = AppendHashes(b.hashes, data), b.styles|styleOf(layout), b.frames+1
 	for addr := layout.NwkAddr(data); len(b.addrs) < len(b.hashes); {
 		b.addrs = append(b.addrs, addr)
 	}
@@ -81,12 +85,13 @@ func (b *Batch) Add(layout *frame.Layout, data []byte) {
 // Take enters a batch's frames, and empties it.
 func (a *Table) Take(b *Batch) {
 	if a != nil {
+		a.noteStyles(b)
 		a.Warm(b.hashes) // atomic loads are never dropped
 		for i, hash := range b.hashes {
 			atomic.StoreUint64(a.cell(hash), hash<<nwkAddrBits|uint64(b.addrs[i]))
 		}
 	}
-	b.hashes, b.addrs = b.hashes[:0], b.addrs[:0]
+	*b = Batch{hashes: b.hashes[:0], addrs: b.addrs[:0]}
 }
 
 // Has reports whether Sender may know a copy with some hashes.

@@ -38,6 +38,7 @@ type node struct {
 	shards   []*replica
 	pool     *search.Pool
 	worker   *search.Worker
+	arrivals *arrivals.Table
 	searches bool
 
 	now, idleAt time.Duration
@@ -61,6 +62,7 @@ const (
 func newNode(ms *meters, pace float64, reports int, o observer) *node {
 	const shards, poolEach, recentEach = 48, 1000, 100 // bytes for each report
 	n, arrivals := &node{observer: o, meters: ms, history: newHistory(ms)}, arrivals.New()
+	n.arrivals = arrivals
 	n.pool = search.New(search.Config{
 		Format: ms.fleet.Format, Lengths: func() frame.Lengths { return ms.lengths }, Shards: shardmap.Even(shards).Fixed, Node: self, Workers: 1, MaxBytes: min(10e6+poolEach*reports, 1e9), Arrivals: arrivals,
 		Try: n.sendCandidates, Resolve: n.sendResolution, Seek: n.seek, Refer: n.sendReferral,
@@ -274,11 +276,7 @@ func (n *node) sendResolution(number int, resolution *control.Resolution) {
 }
 
 func (n *node) seek(stray *control.Stray) (referred bool) {
-	addresses := search.Addresses
-	if stray.Near {
-		addresses = search.AddressesNear
-	}
-	for _, addr := range addresses(n.history.index, n.meters.lengths, stray.Report) {
+	for _, addr := range search.Addresses(n.history.index, n.meters.lengths, n.arrivals.Styles(), stray.Report, stray.Near) {
 		stray.Sender = uint32(addr)
 		n.sendReferral(stray)
 		referred = true
