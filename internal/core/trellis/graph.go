@@ -2,6 +2,7 @@ package trellis
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 )
 
@@ -124,12 +125,14 @@ var (
 	unheard = sight{chance: (*row)(slices.Repeat([]float32{1}, 16)), next: (*[16]state)(slices.Repeat([]state{between}, 16))}
 )
 
-func (a *account) sight(c, n int, k key) sight {
+// look sets a sight to that of copy c at nibble n.
+func (a *account) look(to *sight, c, n int, k key) {
 	if c >= len(a.copies) || n >= len(a.copies[c]) {
-		return unheard
+		*to = unheard
+		return
 	}
 	s := state(k >> (5 * c) & 31)
-	return sight{a.channel.row(n, s), &a.channel.steps[n].next[s], a.copies[c][n]}
+	to.chance, to.next, to.heard = a.channel.row(n, s), &a.channel.steps[n].next[s], a.copies[c][n]
 }
 
 // rows returns the chance of each value of nibble n from a node, and the prior's part of the key that it leads to.
@@ -151,6 +154,8 @@ func (p *bytePrior) rows(n int, k key) (*row, *[16]key) {
 func (b *builder) spread(g *graph, n int, prior *bytePrior, accounts []account) {
 	b.fresh = b.fresh[:0]
 	column, least := g.column(n), float32(0x1p-100)
+	var sights [mostCopies]sight
+	var weights row
 	for i := range column {
 		from := &column[i]
 		a, scale := &accounts[from.key.account()], float32(1)
@@ -159,28 +164,24 @@ func (b *builder) spread(g *graph, n int, prior *bytePrior, accounts []account) 
 		}
 		alpha, account := from.alpha*scale, from.key&(7<<accountAt)
 		chances, next := prior.rows(n, from.key)
-		x := a.sight(0, n, from.key)
-		y, z := a.sight(1, n, from.key), a.sight(2, n, from.key)
+		x, y, z := &sights[0], &sights[1], &sights[2]
+		for c := range sights {
+			a.look(&sights[c], c, n, from.key)
+		}
 		if i == 0 { // the heaviest
-			for v, w := range chances {
-				if mass := alpha * w * x.chance[(uint8(v)^x.heard)&15] * y.chance[(uint8(v)^y.heard)&15] * z.chance[(uint8(v)^z.heard)&15] * b.least; mass > least {
-					least = mass
-				}
+			weighValues(&weights, chances, &sights, 0)
+			var most uint32 // its bits, which order it too
+			for _, w := range &weights {
+				most = max(most, math.Float32bits(w))
 			}
+			least = max(least, alpha*math.Float32frombits(most)*b.least)
 		}
 		from.first = int32(len(g.edges))
-		for v, needed := uint8(0), least/alpha; v < 16; v++ {
-			ex := (v ^ x.heard) & 15
-			w := chances[v] * x.chance[ex]
-			if w <= needed {
-				continue
-			}
-			ey, ez := (v^y.heard)&15, (v^z.heard)&15
-			if w *= y.chance[ey] * z.chance[ez]; w <= needed {
-				continue
-			}
-			if to := b.reach(next[v]|account|key(x.next[ex])|key(y.next[ey])<<5|key(z.next[ez])<<10, alpha*w); to >= 0 {
-				g.edges = append(g.edges, edge{to, w * scale, v})
+		for heavy := weighValues(&weights, chances, &sights, least/alpha); heavy != 0; heavy &= heavy - 1 {
+			v := uint8(bits.TrailingZeros16(heavy)) & 15
+			states := key(x.next[(v^x.heard)&15]) | key(y.next[(v^y.heard)&15])<<5 | key(z.next[(v^z.heard)&15])<<10
+			if to := b.reach(next[v]|account|states, alpha*weights[v]); to >= 0 {
+				g.edges = append(g.edges, edge{to, weights[v] * scale, v})
 			}
 		}
 		from.end = int32(len(g.edges))
