@@ -403,9 +403,9 @@ func (l *Leader) hear(e *event) {
 			l.answer(Answer{To: id, Finding: e.finding.Append(nil)})
 		}
 	case eventHeld:
-		l.searches.watch(e.held, pop(&l.holding))
+		l.searches.watch(e.held, e.addr, pop(&l.holding))
 	case eventReleased:
-		l.searches.released(e.held)
+		l.searches.released(e.held, e.addr)
 	case eventExecuted:
 		l.answer(Answer{To: pop(&l.commands), Result: e.result})
 	default:

@@ -62,9 +62,9 @@ const (
 func (r *SearchRequest) Faint() bool { return r.passage == passedAsFaint }
 
 // want has a copy searched, unless the rest of its entry explains it.
-func (s *searches) want(r *SearchRequest, layout *frame.Layout) {
+func (s *searches) want(r *SearchRequest) {
 	r.passage, s.postponed = postponed, append(s.postponed, r)
-	if s.endsLikeNoise(r.Copy, layout) {
+	if r.Reason == api.Reason_REASON_NOISE && s.endsLikeNoise(r.Copy) {
 		r.passage = postponedAsNoise
 	}
 }
@@ -192,10 +192,11 @@ func severalMeters(senders []infer.Sender) bool {
 	return len(senders) > 1 && senders[0].Session != senders[len(senders)-1].Session
 }
 
-// endsLikeNoise reports whether a copy looks like noise, and shows no prefix in use.
-func (s *searches) endsLikeNoise(h *held.Copy, layout *frame.Layout) bool {
+// endsLikeNoise reports whether a copy shows no prefix in use.
+func (s *searches) endsLikeNoise(h *held.Copy) bool {
+	layout := s.layoutOf(h.Report)
 	// A plain frame has its prefix beside its address, so one burst often spoils both.
-	if h.Reason != api.Reason_REASON_NOISE || layout.IsStandard() {
+	if layout.IsStandard() {
 		return false
 	}
 	// Only damage at a frame's end can change these bits of its prefix.

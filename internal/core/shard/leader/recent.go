@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -57,8 +58,9 @@ func (r *recent) tick(now time.Duration) {
 
 // horizon returns the position before which a walk for some report keeps to the meter that was last heard at its address. Each step is a cache
 // miss, and a crowded address has many. A copy that is missed so is verified or searched like any other.
+// A plain one must not be missed: its trials are dear, and an exact copy would be taken for one that is misheard.
 func (r *recent) horizon(report record.Report) uint64 {
-	if report.Late() {
+	if report.Late() || report.CRC() != api.RadioCRC_RADIO_CRC_ABSENT {
 		return 0
 	}
 	return r.ends[0]

@@ -98,15 +98,13 @@ func (s *searches) resume(t *term, keeper *keeper, now time.Duration) {
 	*s = searches{term: t, keeper: keeper, since: now + t.skew, requests: newRequestIndex(t.MaxHeld)}
 	for h := range t.shard.Held.From(0) {
 		t.room.Charge(h.Report.Station())
-		s.watch(h, 0)
+		s.watch(h, s.addrOf(h), 0)
 	}
 	s.passOn(t.shard.Clock())
 }
 
 // watch explains a copy that has just been stored, or starts looking. The recent frames before some position have been tried.
-func (s *searches) watch(h *held.Copy, since uint64) {
-	layout, data := s.layoutOf(h.Report), h.Report.Frame()
-	addr := layout.NwkAddr(data)
+func (s *searches) watch(h *held.Copy, addr frame.NwkAddr, since uint64) {
 	if f, ok := s.recentOf(h, addr, since); ok {
 		s.resolve(h, &f)
 		return
@@ -114,7 +112,7 @@ func (s *searches) watch(h *held.Copy, since uint64) {
 	r := &SearchRequest{Copy: h, addr: addr}
 	s.requests.add(r)
 	if !h.Intact() {
-		s.want(r, layout)
+		s.want(r)
 	}
 }
 
@@ -180,9 +178,9 @@ func (s *searches) isOf(h *held.Copy, addr frame.NwkAddr, f *record.Finding, see
 	return s.isCopy(h.Report, addr, f, seen)
 }
 
-func (s *searches) released(h *held.Copy) {
+func (s *searches) released(h *held.Copy, addr frame.NwkAddr) {
 	s.out.Waits = append(s.out.Waits, s.shard.Clock()-h.Since)
-	s.requests.remove(s.addrOf(h), h)
+	s.requests.remove(addr, h)
 }
 
 // giveUp ends the wait of the copies whose time has run out. A new leader searches for
@@ -209,28 +207,32 @@ func (s *searches) giveUp(clock time.Duration) {
 	}
 }
 
-// warmEvents takes at most table.WarmBatch.
+// warmEvents takes at most table.WarmBatch. It gives those of held copies their addresses.
 func (s *searches) warmEvents(events []event) {
 	var space [table.WarmBatch]frame.NwkAddr
 	addrs := space[:0]
+	for i := range events {
+		if h := events[i].held; h != nil {
+			s.warmed += h.Report[0] + h.Report[record.HeaderBytes]
+		}
+	}
 	for i := range events {
 		switch e := &events[i]; e.kind {
 		case eventVerified:
 			addrs = append(addrs, e.addr)
 		case eventHeld, eventReleased:
-			addrs = append(addrs, s.addrOf(e.held))
+			e.addr = s.addrOf(e.held)
+			addrs = append(addrs, e.addr)
 		default:
 		}
 	}
 	var sum byte
-	for _, addr := range addrs {
-		sum += byte(s.recent.bucket(addr)[0])
-		if *s.requests.chain(addr) != nil {
-			sum++
-		}
+	var firsts [len(space)]*SearchRequest
+	for i, addr := range addrs {
+		sum, firsts[i] = sum+byte(s.recent.bucket(addr)[0]), *s.requests.chain(addr)
 	}
-	for _, addr := range addrs {
-		if first := *s.requests.chain(addr); first != nil {
+	for _, first := range firsts[:len(addrs)] {
+		if first != nil {
 			sum += byte(first.addr)
 		}
 	}
