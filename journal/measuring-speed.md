@@ -38,9 +38,11 @@ Three nodes of one core took 127,000 reports a second, and one was slowed by a q
 | The shortfall is squared, and peers overrule sooner | Not run | 14 s and 8 s | | 265,000 and 103,000 |
 | A new leader's credit starts afresh | 5 s | 6 s | 6,000 | 29,000 |
 
-The two middle rows show no gain beyond the noise, and rest on their unit tests. At 40% the node now decides 0.7 s after the fault, and its last leader has gone 1.5 s after it. At 10% that takes up to 2 s, and the peers decide.
+The two middle rows show no gain beyond the noise, and rest on their unit tests. Overruling sooner was taken out again. At 40% the node now decides 0.7 s after the fault, and its last leader has gone 1.5 s after it. At 10% that takes up to 2 s, and the peers decide.
 
 I had expected the backlog to come from waste at the new leaders, but their profile in those seconds was flat. The credit was the cause: it had come to bind at the slow leader's pace, and held its successor to that for two more seconds.
+
+Two later runs of the final code had their last p99 over 2 s at 7 and 8 s, with 15,000 and 57,000 refusals. `TestSlowNode` itself chose 104,000 reports a second on those cores, and passed with p99s of 0.54 and 0.48 s.
 
 ## What failed
 

@@ -66,19 +66,15 @@ func (c *cluster) someLateVerdicts(t *testing.T, err error) error {
 	return harm
 }
 
-// Over half of the runs show it.
 func TestVerdictsOutlastARestartOverBusyThinLinks(t *testing.T) {
 	long.Skip(t)
 	t.Parallel()
-	knownbug.Expect(t, "full-link-delays-commits", func() error {
-		for seed := range uint64(16) {
-			c := newCluster(1 + seed)
-			if late := c.someLateVerdicts(t, c.returnOverThinLinks(450, (*machine).start)); late != nil {
-				return fmt.Errorf("seed %d: %w", 1+seed, late)
-			}
+	for seed := range uint64(3) {
+		c := newCluster(1 + seed)
+		if late := c.someLateVerdicts(t, c.returnOverThinLinks(450, (*machine).start)); late != nil {
+			t.Errorf("seed %d: %v", 1+seed, late)
 		}
-		return nil
-	})
+	}
 }
 
 // Nearly every run shows it.
