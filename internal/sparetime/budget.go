@@ -60,7 +60,7 @@ func (b *Budget) awaitUntil(ctx context.Context, w admit.Work, until time.Durati
 		if wait == 0 {
 			break
 		}
-		if now >= until || !loop.Sleep(ctx, b.process, min(max(wait, slice), lookEvery)) {
+		if now >= until || !loop.Sleep(ctx, b.process, min(max(wait, slice), lookEvery, until-now)) {
 			return false
 		}
 	}
@@ -97,7 +97,7 @@ func (b *Budget) TakeWithin(ctx context.Context, w admit.Work, patience time.Dur
 		return Turn{}, true
 	}
 	now := b.process.Now()
-	if !b.process.Wait(ctx, b.places[w], patience) {
+	if !loop.Try(b.places[w]) && (patience <= 0 || !b.process.Wait(ctx, b.places[w], patience)) {
 		return Turn{}, false
 	}
 	// The debt is paid before the work, or a crowd's first pieces would take seconds of every core.

@@ -197,7 +197,7 @@ func (c Controller) Next(s Signals) (Controller, Decision) {
 
 	d := Decision{Level: min(Level(c.pressure), Refuse), Limit: int(min(limit, highestLimit)), BacklogLimit: int(min(usual, highestLimit) / 2)}
 	d.Allowed, d.ShortOfCPU = allowed, d.Level >= Defer || c.full
-	d.Crowding = c.crowding(s, elapsed, d.Level)
+	d.Crowding = c.crowding(s, elapsed, queued, d.Level)
 	d.BacklogWindow, d.Lines = c.window(d.Crowding), s.Lines
 	// While all shards are late, the limit and the lots must refuse first, since a credit would part a transmission's copies.
 	d.Granted = time.Duration(headroom * float64(allowed))
@@ -243,11 +243,12 @@ func (c *Controller) pressureOfSearch(s Signals) float64 {
 
 // crowding is the largest of live work's waits, each against its usual. A disk or a link may be slow by nature, so
 // only what exceeds their best of the last ioLasts or so counts. A queue of reports shows a shortage of any kind.
-func (c *Controller) crowding(s Signals, elapsed time.Duration, level Level) float64 {
+func (c *Controller) crowding(s Signals, elapsed time.Duration, queued float64, level Level) float64 {
 	const ioLasts = 20 * time.Second
 	c.quickIO = min(s.IOWait, c.quickIO+time.Duration(float64(s.IOWait-c.quickIO)*elapsed.Seconds()/ioLasts.Seconds()))
 	ofIO := (s.IOWait - c.quickIO).Seconds() / (2*usualWait + c.quickIO).Seconds()
-	crowding := max(s.CPUWait.Seconds()/usualWait.Seconds(), s.SearchWait.Seconds()/searchStep.Seconds(), ofIO)
+	ofQueue := 4 * (queued - c.quickIO.Seconds()) / queueFor.Seconds() // 1 at Batch
+	crowding := max(s.CPUWait.Seconds()/usualWait.Seconds(), s.SearchWait.Seconds()/searchStep.Seconds(), ofIO, ofQueue)
 	if level >= Defer {
 		return max(crowding, c.pressure)
 	}

@@ -82,10 +82,11 @@ func (f *follower) sendBatch(out *sharedStream, limit uint64, due bool) (sent bo
 	}
 	b := batches.Get().(*batch)
 	defer batches.Put(b)
-	if err := f.fillInTurn(out.Context(), b, size, limit, due); err != nil {
+	waitedOut, err := f.fillInTurn(out.Context(), b, size, limit)
+	if err != nil {
 		return false, err
 	}
-	if len(b.records) == 0 && !due && !jumped {
+	if len(b.records) == 0 && !due && !waitedOut && !jumped {
 		return false, nil
 	}
 	types, err := f.takeTypes()

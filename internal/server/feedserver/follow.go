@@ -35,6 +35,8 @@ type follower struct {
 	// repeatsOnly keeps only the verdicts that have a standard frame.
 	repeatsOnly bool
 	inTouchAt   time.Duration
+	sentAt      time.Duration // its last batch
+	timelyUntil time.Duration // see isBehind
 	largeUntil  time.Duration
 	withTypes   bool
 	labelling
@@ -169,7 +171,7 @@ func (f *follower) take(limit uint64) (feed.Run, error) {
 // pump sends batches until the follower reaches the offset that limit gives,
 // and again on each beat. At the end of a sealed shard it returns errLastBatch.
 func (f *follower) pump(ctx context.Context, limit func() uint64, out *sharedStream) error {
-	for sentAt := -timing.FeedHeartbeat; ; {
+	for f.sentAt = -timing.FeedHeartbeat; ; {
 		next := f.server.beatOf(f.number).next()
 		if err := f.check(); err != nil {
 			return err
@@ -178,14 +180,14 @@ func (f *follower) pump(ctx context.Context, limit func() uint64, out *sharedStr
 			return err
 		}
 		for end := min(limit(), f.feed.End()); ; {
-			due := f.server.now()-sentAt >= timing.FeedHeartbeat-slowBeatEvery/2 || f.atLastEnd()
+			due := f.server.now()-f.sentAt >= timing.FeedHeartbeat-slowBeatEvery/2 || f.atLastEnd()
 			if f.offset >= end && !due {
 				break
 			}
 			if sent, err := f.sendBatch(out, end, due); err != nil {
 				return err
 			} else if sent {
-				sentAt = f.server.now()
+				f.sentAt = f.server.now()
 			}
 		}
 		if err := f.server.await(ctx, next); err != nil {

@@ -179,7 +179,7 @@ func TestStreamsThatAreFarBehindTakeTurns(t *testing.T) {
 			process.Go(func() {
 				f, _ := s.newFollower(0, true)
 				f.offset = offset
-				if err := f.fillInTurn(context.Background(), new(batch), batchBytes, math.MaxUint64, false); err != nil {
+				if _, err := f.fillInTurn(context.Background(), new(batch), batchBytes, math.MaxUint64); err != nil {
 					t.Error(err)
 				}
 				done++

@@ -62,3 +62,26 @@ func TestAReaderThatIsFarBehindWaitsForSpareTimeAndKeepsItsBeat(t *testing.T) {
 		t.Errorf("with spare time it has come to %d", far.offset)
 	}
 }
+
+func TestAStreamThatStaysShortOfTheEndIsBehindThoughItIsNotFar(t *testing.T) {
+	records := feed.New(t.TempDir(), feed.Options{})
+	defer records.Close()
+	for range 2 * nearEnd {
+		records.Append(record.ErasedReading)
+	}
+	records.Publish()
+	world := virtual.NewWorld(1)
+	f := &follower{server: New(Config{Process: world.NewProcess()}), feed: records.Numbered()}
+	world.Run(time.Second, func() bool { return false })
+	for i, step := range []struct {
+		after  time.Duration
+		offset uint64
+		behind bool
+	}{{0, 0, false}, {timing.Deadline, 0, true}, {0, nearEnd, false}, {timing.Deadline / 2, 0, false}, {timing.Deadline, 0, true}} {
+		world.Run(step.after, func() bool { return false })
+		if f.offset = step.offset; f.isBehind() != step.behind {
+			t.Errorf("at step %d, that it is behind is %v", i, !step.behind)
+		}
+		f.noteProgress()
+	}
+}

@@ -8,29 +8,48 @@ import (
 	"fernmoor.example/reweave/internal/loop"
 )
 
-// Streams that have over farBehind records to read, or need the disk, take turns, one for each core. If hundreds
-// were ready to run, every heartbeat and report would wait for a time slice of each.
-//
-// Those that are far behind also read only in the node's spare time. The others have little to make up, and may still be in time.
-const farBehind = 1 << 15
+// A stream that is behind reads only in the node's spare time. It is so once it has over farBehind records to read, or has not
+// been near the end for timing.Deadline. The others have little to make up, and their readings may still be in time.
+// Those that need the disk take turns too, one for each core. If hundreds were ready to run, every report would wait for a time slice of each.
+const farBehind, nearEnd = 1 << 15, 1 << 10
 
-// fillInTurn is fill. It leaves the batch empty rather than let a stream that waits for spare time miss its heartbeat.
-func (f *follower) fillInTurn(ctx context.Context, b *batch, size int, limit uint64, due bool) error {
-	s, far := f.server, f.feed.End() > f.offset+farBehind
+// isBehind gives a stream that begins at records which are still in memory the time to reach the end.
+func (f *follower) isBehind() bool {
+	now := f.server.now()
+	if f.timelyUntil == 0 {
+		if f.timelyUntil = now; f.feed.InMemory(f.offset) {
+			f.timelyUntil += timing.Deadline
+		}
+	}
+	lag := f.feed.End() - min(f.offset, f.feed.End())
+	return lag > farBehind || lag > nearEnd && now >= f.timelyUntil
+}
+
+func (f *follower) noteProgress() {
+	if f.feed.End() <= f.offset+nearEnd {
+		f.timelyUntil = f.server.now() + timing.Deadline
+	}
+}
+
+// fillInTurn is fill. It leaves the batch empty rather than let a stream that waits for spare time miss its heartbeat, and then reports that one is due.
+// Those fall at round times, so that a stream's shards share one write: hundreds of consumers may be waiting.
+func (f *follower) fillInTurn(ctx context.Context, b *batch, size int, limit uint64) (due bool, err error) {
+	s, behind := f.server, f.isBehind()
+	defer f.noteProgress()
 	switch {
-	case far && s.cfg.Spare != nil && f.offset < limit && !f.replay: // a replay has no heartbeats
-		patience := timing.FeedHeartbeat / 2
-		if due {
-			patience = timing.FeedHeartbeat / 20
+	case behind && s.cfg.Spare != nil && f.offset < limit:
+		patience := loop.Forever
+		if !f.replay { // which has no heartbeats
+			patience = f.sentAt.Truncate(timing.FeedHeartbeat) + timing.FeedHeartbeat - s.now()
 		}
 		turn, taken := s.cfg.Spare.TakeWithin(ctx, admit.Reader, patience)
 		if !taken {
-			return f.fill(b, 0, limit)
+			return true, f.fill(b, 0, limit)
 		}
 		defer turn.End()
-	case far || !f.feed.InMemory(f.offset):
+	case behind || !f.feed.InMemory(f.offset):
 		loop.Await(s.cfg.Process, s.catchingUp)
 		defer s.catchingUp.Release()
 	}
-	return f.fill(b, size, limit)
+	return false, f.fill(b, size, limit)
 }
