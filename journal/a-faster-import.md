@@ -1,0 +1,73 @@
+# A faster import
+
+## The problem
+
+Release 0.7 imported 27M meters in 61 s on three nodes of 4 cores, which is 27 µs of those cores for each meter. It wrote 1,000 bytes for each, and a study on 24 machines had counted 7,500.
+[The table](where-the-time-goes.md#an-import) has the limit, and where the time goes now.
+
+The profile was flat, and no function had over 6%. A new meter paid for everything that a known one might need:
+
+| for each new meter | share of the nodes' CPU |
+|---|---|
+| `put` on three replicas, with a dozen steps that did nothing for it | 28% |
+| The registry: six maps, and three listings of every meter | 10% |
+| Decoding and resetting its messages on each replica, and encoding them | 10% |
+| `enrol` and those listings in the shards | 10% |
+| The leader's map of the meters that calls have changed | 3% |
+| Fresh pages, their collapse into huge ones, and tables that grew in steps (partly in the rows above) | 15% |
+
+## What was built
+
+Each row is one run of 5M meters on three nodes of one core, on a busy machine, and has the rows above it too.
+
+| | µs of CPU a meter | s |
+|---|---|---|
+| Release 0.7 | 22.6 | 45.4 |
+| Before these changes | 24.0 | 48.1 |
+| Packed commands, sessions that are alone, and lists in the leader's order | 16.9 | 34.7 |
+| The short way in the shard, roomy indexes, and compressed checkpoints | 12.6 | 27.2 |
+
+- **Packed commands.** From level 7, a command's list of meters travels as steps between EUIs, raw keys, and settings that are spelt out once. That is 40 bytes in place of about 80. `Borrow` turns it back into the same messages, in memory that is used again, so no rule of a shard has a second form.
+- **Sessions that are alone.** A home says with `enrol` whether a session is its meter's only one. Such a one skips the steps that compare a meter's sessions, and so does one that is imported again. The last listing cannot simply go: another call may have enrolled a second session meanwhile, and marked this one before it was stored. So `check_alone` asks which are no longer alone. A call of new meters has four rounds.
+- **The short way.** `putNewcomer` takes only the steps of `putOne` that do anything for an address and key with no past. A property test gives both ways the same commands, and compares the states byte for byte. With the roomy indexes it took `BenchmarkImport` from 2,190 to 1,570 ns, and slots for a new page of horizons to 1,340.
+- **Roomy indexes.** An index grew by 1.4 times, so each row was entered three times more. In a rush it now grows by 2.4, and shrinks once the table is calm. That halved the time of indexing, from 320 to 110 ns in the benchmark. It costs 14 core-seconds or so after an import of 27M, and with whole chunks 0.3 GB of a node's peak.
+- **Repeats side by side.** See below.
+
+Tables are not sized once from a count that the caller gives. What that could still save is the indexing above, about 3% of the CPU.
+
+## The idle quarter
+
+The nodes were idle for 26% of an import, both before and after the changes above. My first guess was that too few calls were in flight, since each waits for the slowest shard. With 13M meters, 12, 24 and 48 calls left them idle for 27%, 26% and 32%. Neither a pulse of 5 ms nor a disk in memory changed much.
+
+A log of each call's start showed the cause. A change of leader voids every ticket in flight, and each repeat then [ran alone](registry.md#calls-that-come-late), with all other calls held back. So one change cost as many half-idle turns as there were calls, and more calls made it worse. A new cluster moves its leaders just as such an import begins.
+A call now runs alone only from its fourth repeat. On three single cores, the idle share fell from 24% to 14%, of which the loader itself takes about 4.
+
+## The bytes
+
+**Checkpoints of whole tables were not the cause of the growth, and neither was anything else that reaches the disk.** The study read `write_bytes` in `/proc/PID/io`. That counts a whole folio of the page cache each time that the log touches one, so it grows with the number of syncs, and so with the duration.
+
+BYTES
+
+What was really written was the log, at about 130 bytes a meter on each replica, and the tables at 180, most of which were zeros. New rows now go through the columns that changes already used, and take 61. That costs 360 to 500 ns a meter, against 340. A table is left plain if it has at most 512 new rows, and at level 6, whose files must keep their bytes.
+
+A small fleet still pays more than 500 bytes a meter, for two costs that a cluster has once. The log's files are filled with zeros before their first use, up to about 0.7 GB a node. And a shard's tables are copied whole each time that it doubles, until it has 131,072 sessions, since its digests then get narrower.
+
+## The order of calls
+
+The leader remembered each changed meter in a map, at a cache miss each. It now keeps a long command's sorted EUIs as a list, and compares only those of later calls whose ranges overlap. [An earlier design](registry.md#calls-that-come-late) of that kind had taken 29% of a node with sixteen importers, which I noticed only after building this one. So a generation goes back to the map once a command meets over 16 such lists.
+
+## The operator's commands
+
+- **`meters import`** read its file twice on one core. One goroutine now splits the rows, others parse them, and the sorts run on all cores. With short ways for `0x` and for ASCII ids, `BenchmarkList` went from 2,280 to 470 ns for the check, and from 1,430 to 320 for the second reading, on 3 cores.
+- **Labels** spill to the cold archive every second of an import, and each spill made all puts in flight stale. A put now ignores an archive that has nothing but labels. That was not timed by itself.
+- **`restore`** saved each shard three times before it read the next. Two are now saved while a third is read, which takes three shards' memory in place of one.
+- **`backup`** compresses on up to four cores. It still copies one shard at a time, since a restore relies on their order to mend puts that the backup tore.
+- **Backups and snapshots** draw on [the node's spare time](../internal/sparetime) as they are sent. A snapshot does not wait if its group has no majority without the receiver, since live reports then wait for it. The receiver is held back only by the sender.
+
+OPS
+
+## Left
+
+- A first reading got no cheaper by these changes. In a short profile of the earlier readings, no function of `table` or `sessions` that serves them had over 2%.
+- Every replica hashes each session's id, and the node that takes the call does so too: 4% of the CPU. To send it would add 24 bytes a meter.
+- The node that takes a call decodes and packs each meter, for 9% of the CPU. A packed form in the public API would spare that.
