@@ -49,6 +49,8 @@ type Config struct {
 	// SideBytes, if set, returns how much state the machines load from side files.
 	// It counts toward the checkpoints' size.
 	SideBytes func() int64
+	// Bulky, if set, reports that the log grows by few and large writes, which gain nothing from files that were filled first.
+	Bulky func() bool
 	// Wanted, if set, hears that a group which does not run here counts on this
 	// node's vote. It should have the group started, and must not block.
 	Wanted func(GroupID)

@@ -194,7 +194,7 @@ func (h *Host) renew(before uint64) {
 	}
 }
 
-// prepare keeps spare segments ready, unless the log is all but idle, or the disk is full.
+// prepare keeps spare segments ready, unless the log is all but idle or bulky, or the disk is full.
 func (t *trimmer) prepare() {
 	if t.fullSince.Load() != 0 {
 		if err := t.log.Shed(); err != nil {
@@ -203,7 +203,7 @@ func (t *trimmer) prepare() {
 		return
 	}
 	_, head := t.log.Bounds()
-	if t.allButIdle(head) {
+	if t.allButIdle(head) || t.cfg.Bulky != nil && t.cfg.Bulky() {
 		return
 	}
 	if err := t.log.Prepare(t.ctx); err != nil {

@@ -37,7 +37,7 @@ func Open(cfg Config, log replica.Config) (set *Set, err error) {
 	set = &Set{env: newEnv(cfg)}
 	set.env.begin, set.env.group = set.begin, set.Get
 	log.ID, log.Dir, log.FS, log.Process, log.Logger = replica.NodeID(cfg.ID), LogDir(cfg.Dir), cfg.FS, cfg.Process, cfg.Logger
-	log.Wanted, log.SideBytes = set.want, func() int64 { return tableBytes(set) }
+	log.Wanted, log.Bulky, log.SideBytes = set.want, set.Importing, func() int64 { return tableBytes(set) }
 	log.Keys, log.Locked = cfg.Keys, set.env.spare.RemoveLeftover
 	log.Grown = func() { _ = measureDisk(set) } // survey reports a failure
 	set.env.Host, err = replica.Open(log)
