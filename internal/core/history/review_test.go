@@ -57,7 +57,7 @@ func TestAnErasedMeterLeavesTheModelsAtTheNextChance(t *testing.T) {
 	t.Parallel()
 	k := newBusyKind(5000, shiftedLog)
 	k.run(60)
-	if k.run(25) > 0 && k.run(25) > 0 {
+	if k.run(50) > 1 {
 		t.Fatal("the kind never rests")
 	}
 	if !k.models.Forget([]uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}) {
