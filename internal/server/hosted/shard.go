@@ -74,7 +74,7 @@ type Shard struct {
 
 func newShard(h *Group) *Shard {
 	env := h.env
-	dir, on := env.feedDir(h.number), feed.Options{FS: env.FS, Process: env.Process, Gate: env.Host.Gate(), SegmentBlocks: env.FeedSegmentBlocks, Unpacked: env.unpacked}
+	dir, on := env.feedDir(h.number), feed.Options{FS: env.FS, Process: env.Process, Gate: env.Host.Gate(), SegmentBlocks: env.FeedSegmentBlocks, Unpacked: env.unpacked, Spare: env.Spare}
 	s := &Shard{Group: h}
 	s.SecondPass.s, s.SecondPass.reading = s, loop.NewLock(1)
 	on.Needed = func() uint64 { return s.state.Kept().First }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/sparetime"
 	"fernmoor.example/reweave/internal/store/numbering"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
@@ -34,6 +35,8 @@ type Options struct {
 	Unpacked *Unpacked
 	// Hurried, if set, reports whether the node is so short of CPU that packing should wait.
 	Hurried func() bool
+	// Spare, if set, is the time in which it catches up.
+	Spare *sparetime.Budget
 	// Needed, if set, returns the first record that a snapshot must not take away. It is called as one is installed.
 	Needed func() uint64
 	// History, if set, is called then too. It returns the first record that has not expired, and how many bytes the sender was asked for.

@@ -5,10 +5,12 @@ import (
 	"io/fs"
 	"slices"
 	"time"
+
+	"fernmoor.example/reweave/internal/core/admit"
 )
 
 // Packing is a seventh of a saturated node's CPU. So a feed whose node is in a hurry writes whole
-// segments plain, and afterwards packs one of them for each new one that it completes.
+// segments plain, and afterwards packs one of them for each new one that it completes, if the node has time to spare.
 // Nothing depends on that: a segment that a restart or a sick disk leaves plain reads as well.
 
 // packWithin bounds how much later than its records a segment may be written, since Search dates it by its files.
@@ -45,7 +47,7 @@ func (d files) lacksPacks(start uint64) bool {
 
 // catchUp packs the oldest postponed segment, once the one that ends at a number is written. Only the writer calls it.
 func (f *Feed) catchUp(end uint64) {
-	if end%f.SegmentBlocks != 0 || len(f.unpacked) == 0 || f.Hurried() || f.Gate.Slow() {
+	if end%f.SegmentBlocks != 0 || len(f.unpacked) == 0 || f.Hurried() || f.Gate.Slow() || !f.Spare.Has(admit.Packing) {
 		return
 	}
 	start := f.unpacked[0].start
@@ -55,7 +57,9 @@ func (f *Feed) catchUp(end uint64) {
 	f.sending++
 	f.mu.Unlock()
 	if !trimmed && f.files.lacksPacks(start) {
+		began := f.Process.Now()
 		_ = f.files.repack(start) // or it stays plain
+		f.Spare.Book(admit.Packing, f.Process.Now()-began)
 	}
 	f.mu.Lock()
 	f.sending--
