@@ -245,7 +245,7 @@ bench_cliffs() {
 	local name
 	local -A flags=(
 		[slow-node]='slow-node'
-		[slow-of-twelve]='-nodes 12 -cores 0.5 slow-node'
+		[slow-of-twelve]='-nodes 12 slow-node' # a quota cannot be under a tenth of a core
 		[half-speed]='-nodes 6 half-speed'
 		[stuck-backlog]='-nodes 12 -cores 0.33 stuck-backlog'
 		[after-overload]='-cores 0.4 after-overload'
