@@ -15,7 +15,7 @@ import (
 type readingCount int
 
 func (c *readingCount) delivered(sim.ReadingID, []byte, []byte, bool) { *c++ }
-func (*readingCount) worked(uint64, time.Duration)            {}
+func (*readingCount) worked(uint64, time.Duration)                    {}
 
 func (*readingCount) proposed(uint64, *control.Candidates) {}
 
