@@ -31,9 +31,14 @@ func (s *site) tagKeys(fleetKey string, meters []meter) (keys []frame.TagKey) {
 	return keys
 }
 
+func newFleetKey(t *testing.T) (path string) {
+	path = filepath.Join(t.TempDir(), "fleet.key")
+	must(0, os.WriteFile(path, []byte("000102030405060708090a0b0c0d0e0f\n"), 0o600))
+	return path
+}
+
 func TestCollidedFramesOfBothNewFormsReachTheNetworkServerThoughANodeDies(t *testing.T) {
-	fleetKey := filepath.Join(t.TempDir(), "fleet.key")
-	must(0, os.WriteFile(fleetKey, []byte("000102030405060708090a0b0c0d0e0f\n"), 0o600))
+	fleetKey := newFleetKey(t)
 	s, server, random := newSiteOf(t, 3, "--fleet-key", fleetKey), semtechtest.NewNetworkServer(t), rand.NewChaCha8([32]byte{2})
 	s.keepRunning("consumer:forwarder", "forward", "network-server", server.Address())
 	var gateways []*semtechtest.Gateway
@@ -129,4 +134,14 @@ func TestConformantMetersNeedTheFleetKey(t *testing.T) {
 	s.refused("meters import fleet.csv", "--fleet-key")
 	s.write("short.key", "0011")
 	s.refused("frame tag-keys fleet.csv --fleet-key short.key", "32 hex digits")
+}
+
+func TestOnlyFormatsThatShowTheirTagsCanBeConformant(t *testing.T) {
+	s := newSiteOf(t, 3, "--fleet-key", newFleetKey(t))
+	s.write("fleet.csv", formatsHeader+newMeter(3, 0).row("conformant,,,"))
+	s.refused("meters import fleet.csv --fport 226", "fport 0 or 226")
+	s.refused("meters import fleet.csv --fport 2 --profile conformant --other-formats 48@2", "differ by 8 bytes")
+	s.run("meters import fleet.csv --fport 2 --profile conformant --other-formats 48@3")
+	s.run("sync things-stack " + behindProxy(t, thingsStackOfOne, 0, 0) + " water --once --profile conformant --fport 2 REWEAVE_API_KEY=x")
+	s.run("meters show 70B3D57ED0000001", "conformant")
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -83,11 +84,13 @@ func (a *airwaves) awaitStandardFrames(server *semtechtest.NetworkServer) {
 	}
 }
 
-// sends returns the column of that name in the export, by meter.
-func (s *site) sends() map[string]string {
+func (s *site) sends() map[string]string { return s.exported("sends") }
+
+// exported returns a column of the export, by meter.
+func (s *site) exported(column string) map[string]string {
 	rows, all := must(csv.NewReader(strings.NewReader(s.run("meters export"))).ReadAll()), map[string]string{}
 	for _, row := range rows[1:] {
-		all[row[0]] = row[slices.Index(rows[0], "sends")]
+		all[row[0]] = row[slices.Index(rows[0], column)]
 	}
 	return all
 }
@@ -191,7 +194,7 @@ func TestVersion3GoesThroughAnAgentAKilledNodeAndAForwarder(t *testing.T) {
 	s.Node(1).Kill()
 	talk()
 	a.checkDeliveries(server)
-	if export := strings.Fields(s.run("meters export")); !strings.HasSuffix(export[1], ",3") {
-		t.Errorf("the export is %q", export)
+	if versions := s.exported("frame_version"); !slices.Equal(slices.Compact(slices.Collect(maps.Values(versions))), []string{"3"}) {
+		t.Errorf("the export has the versions %q", versions)
 	}
 }

@@ -38,3 +38,18 @@ func TestVersion3IsRefusedUntilTheUpgradeIsFinal(t *testing.T) {
 		}
 	}
 }
+
+func TestConformantNeedsTheFinalUpgradeAndOutlastsARejoin(t *testing.T) {
+	for level, want := range map[levels.Level]codes.Code{levels.Sixth: codes.FailedPrecondition, levels.Seventh: codes.OK} {
+		_, g := newClusterAt(level, 3)
+		g.Reached = func(_ context.Context, asked uint32) (bool, error) { return asked <= uint32(level), nil }
+		_, err := put(t, g, with(joined(1, 0), &api.Meter{Profile: api.Profile_PROFILE_CONFORMANT, Fport: 2}))
+		if status.Code(err) != want {
+			t.Errorf("at level %d, a put gives %v", level, err)
+		} else if err == nil {
+			if mustPut(t, g, joined(1, 1)); sessionsOf(t, g, 1)[1].Profile != api.Profile_PROFILE_CONFORMANT {
+				t.Errorf("after a join it has %v", sessionsOf(t, g, 1))
+			}
+		}
+	}
+}
