@@ -103,3 +103,14 @@ func TestACopyThatIsReferredIsSearchedOnlyIfThatBringsNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestAPressedLeaderWaitsLongerForAReferralsAnswer(t *testing.T) {
+	r, crowd := newCrowd(t)
+	r.lookUpGives, r.leader.Pace = leader.Claimed, func() leader.Pace { return leader.Pace{Choosy: true} }
+	r.offer(damaged(r.heard(crowd[0], 120, 0)))
+	for waited := timing.SiblingsCome; waited < timing.Hold/2; waited += timing.SiblingsCome {
+		if r.wait(timing.SiblingsCome); (len(r.searches) == 1) != (waited > timing.Hold/3) {
+			t.Errorf("after %v it has had %d searches", waited, len(r.searches))
+		}
+	}
+}

@@ -319,7 +319,7 @@ func (l *Leader) UnreadKept() int { return l.keeper.queue.Unread() }
 func (l *Leader) Postponing() bool { return len(l.searches.postponed) > 0 }
 
 // InLobby counts the copies that wait there. The usual ticks suffice for them.
-func (l *Leader) InLobby() int { return len(l.searches.lobby[0]) + len(l.searches.lobby[1]) }
+func (l *Leader) InLobby() int { return l.searches.lobby.count() }
 
 // Tick does what the passing of time calls for, such as giving up on held copies.
 // It is due every timing.ShardTick, and sooner while Retrying or Postponing.

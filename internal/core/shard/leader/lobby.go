@@ -42,14 +42,21 @@ const (
 // LookUp refers a copy to the shards that may explain it. It must not block, or call the leader.
 type LookUp func(*SearchRequest, record.Age, Look) Lead
 
-// lobbyWaits are when a copy's turn comes again: once nearly all its siblings have come, and if it is faint, once the latest have.
-var lobbyWaits = [...]time.Duration{timing.SiblingsCome, timing.UplinkLag + timing.SiblingsCome/2}
+// lobbyWaits are when a copy's turns come: once nearly all its siblings have, once a pressed cluster has answered, and once the latest siblings have come.
+var lobbyWaits = [...]time.Duration{timing.SiblingsCome, timing.Hold / 3, timing.UplinkLag + timing.SiblingsCome/2}
 
 // lobbyShare is the part of MaxHeld that the lobby has places for. If it is crowded, the oldest get their turns early.
 const lobbyShare = 8
 
 // lobby has the copies that wait for each turn, oldest first.
 type lobby [len(lobbyWaits)][]visitor
+
+func (l *lobby) count() (n int) {
+	for _, queue := range l {
+		n += len(queue)
+	}
+	return n
+}
 
 // A visitor has all that the turn of a faint copy takes, since the copy itself has long left the cache.
 type visitor struct {
@@ -79,10 +86,10 @@ func (s *searches) lookUp(r *SearchRequest, look Look, clock time.Duration) (wai
 }
 
 // tendLobby gives at most mostPassedOn copies of each queue their turns.
-func (s *searches) tendLobby(clock time.Duration) {
+func (s *searches) tendLobby(clock time.Duration, pace Pace) {
 	for i := len(s.lobby) - 1; i >= 0; i-- {
 		queue, due := s.lobby[i], 0
-		excess := len(s.lobby[0]) + len(s.lobby[1]) - max(s.MaxHeld/lobbyShare, mostPassedOn)
+		excess := s.lobby.count() - max(s.MaxHeld/lobbyShare, mostPassedOn)
 		for due < min(len(queue), mostPassedOn) && (due < excess || int64(int32(uint32(clock.Milliseconds())-queue[due].sinceMs)) >= lobbyWaits[i].Milliseconds()) {
 			due++
 		}
@@ -90,7 +97,7 @@ func (s *searches) tendLobby(clock time.Duration) {
 			batch := queue[from:min(from+table.WarmBatch, due)]
 			s.warmVisitors(batch)
 			for _, v := range batch {
-				if s.takeTurn(v) && i+1 < len(s.lobby) {
+				if s.takeTurn(v, i == 0 && pace.Choosy) && i+1 < len(s.lobby) {
 					s.lobby[i+1] = append(s.lobby[i+1], v)
 				}
 			}
@@ -112,14 +119,16 @@ func (s *searches) warmVisitors(batch []visitor) {
 	s.warmed += s.shard.Arrivals.Warm(hashes)
 }
 
-// takeTurn reports whether the copy needs another.
-func (s *searches) takeTurn(v visitor) (again bool) {
+// takeTurn reports whether the copy needs another. Answers are late in an overload, so it is then patient with one that awaits its own.
+func (s *searches) takeTurn(v visitor, patient bool) (again bool) {
 	switch {
 	case v.faint && !s.shard.Arrivals.Has(v.hashes[:]):
 		return true
-	case !v.waits() || s.shard.Held.Get(v.Number) == nil:
+	case !v.waits():
 	case v.faint:
 		return s.LookUp != nil && s.LookUp(v.SearchRequest, record.Age{Epoch: s.shard.EpochAt(v.Since)}, LookAgain) != Claimed
+	case patient:
+		return true
 	default:
 		s.searchWithNeighbours(v.SearchRequest)
 	}

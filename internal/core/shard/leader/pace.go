@@ -84,7 +84,7 @@ func (s *searches) passOn(clock time.Duration) {
 			s.out.Searches = append(s.out.Searches, first)
 		}
 	}
-	s.tendLobby(clock)
+	s.tendLobby(clock, pace)
 }
 
 func (p Pace) teaches() bool { return p.Learning && p.Wait == 0 }
