@@ -55,6 +55,9 @@ func (c Codec) Unmarshal(data mem.BufferSlice, v any) error {
 	if c.MaxFields > 0 && hasMoreFields(buf.ReadOnlyData(), c.MaxFields) {
 		return fmt.Errorf("%w: it has over %d items", ErrTooLarge, c.MaxFields)
 	}
+	if put, is := m.(*PutMetersRequest); is {
+		return put.unmarshalTogether(buf.ReadOnlyData())
+	}
 	return m.UnmarshalVT(buf.ReadOnlyData())
 }
 

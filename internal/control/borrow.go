@@ -7,19 +7,35 @@ import (
 )
 
 // These are fields of a Command.
-const eraseField, recallField protowire.Number = 70, 160
+const eraseField, recallField, packedField protowire.Number = 70, 160, 341
 
 // Borrow decodes into an empty command, and undoes Pack. The thousands of meters in an
-// import's command go into memory that is used again, so none may be changed, or kept past Return.
+// import's command go into memory that is used again, and their keys lie in data, so none may be changed, or kept past Return.
 func (c *Command) Borrow(data []byte) error {
-	err := c.UnmarshalVT(data)
-	if err == nil && len(c.Packed) > 0 {
+	before, packed, after := cutPacked(data)
+	err := cmp.Or(c.UnmarshalVT(before), c.UnmarshalVT(after))
+	if c.Packed = packed; err == nil && len(packed) > 0 {
 		err = c.unpack()
 	}
 	if err != nil {
 		c.Op = nil // its lists are not fit to be used again
 	}
 	return err
+}
+
+// cutPacked spares that field a copy.
+func cutPacked(data []byte) (before, packed, after []byte) {
+	for at := 0; at < len(data); {
+		field, kind, size := protowire.ConsumeField(data[at:])
+		if size < 0 {
+			break
+		} else if field == packedField && kind == protowire.BytesType {
+			packed, _ = protowire.ConsumeBytes(data[at+protowire.SizeTag(field):])
+			return data[:at], packed, data[at+size:]
+		}
+		at += size
+	}
+	return data, nil, nil
 }
 
 // Return ends the use of a command that Borrow filled.

@@ -8,7 +8,7 @@ import (
 )
 
 // putNewcomer is the short way for nearly all of a first import: a session that inherits nothing, and of whose
-// address and key the shard has no trace. It takes just those steps of putOne that do anything for such a session,
+// address and key the shard has no trace. It takes just those steps of putOne and start that do anything for such a session,
 // so the state is the same either way. It reports false, and changes nothing that putOne would not, for any other.
 func putNewcomer(l *lifecycle, put *control.Put, i int, archived *sessions.Tombstones, room sessions.Correction) bool {
 	m := put.Meters[i]
@@ -26,7 +26,11 @@ func putNewcomer(l *lifecycle, put *control.Put, i int, archived *sessions.Tombs
 	r := addNew(l, origin, m)
 	l.lastNew = origin.Session
 	next := l.sessions.At(r).Next()
-	l.start(r, m, kind, false, sessions.Proved{})
+	revived := l.sessions.Start(r, m, kind, false)
+	sessions.ExpectVersion(l.sessions, r, m)
+	l.counters.Register(r, m.CounterUnknown, revived, l.clock)
+	l.counters.Raise(r, m.NextFcnt, l.clock)
+	l.sessionChanged(r)
 	noteStart(l, l.sessions.At(r), next, besideMeter(put.Resumed, i))
 	if m.GetIntervalS() > 0 {
 		l.accounts.Schedule.Expect(r, l.nowMs, besideMeter(put.Replaces, i))

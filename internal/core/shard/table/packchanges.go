@@ -49,10 +49,10 @@ func (p *changeColumns) add(kind int, data []byte, size, stride int) {
 // run returns the memory of some changes, if they are of whole rows that lie side by side, as new ones do. It needs im.mu.
 func (im *image) run(some []change) []byte {
 	first, last := some[0].row(), some[len(some)-1].row()
-	if im.packed != nil || int(last-first)+1 != len(some) || first/chunkRows != last/chunkRows || slices.ContainsFunc(some, func(c change) bool { return c&1 == 1 }) {
+	if int(last-first)+1 != len(some) || first/chunkRows != last/chunkRows || slices.ContainsFunc(some, func(c change) bool { return c&1 == 1 }) {
 		return nil
 	}
-	if im.kept.count > 0 && slices.Max(im.kept.chains[first/chainRows:last/chainRows+1]) > 0 {
+	if im.packed != nil && im.packed.forms[first/chunkRows].sieve != nil || im.kept.count > 0 && slices.Max(im.kept.chains[first/chainRows:last/chainRows+1]) > 0 {
 		return nil
 	}
 	return im.chunks[first/chunkRows][int(first%chunkRows)*im.of.width:][:len(some)*im.of.width]

@@ -273,6 +273,9 @@ func packChunk(t *Table, chunk int) {
 	if f.sieve != nil || p.forms[chunk].sieve != nil {
 		slots := hugepage.Make[byte](len(t.chunks[chunk]) / p.stride(chunk) * size)
 		for i := range rows {
+			if IsFree(p.slotOf(t.chunks, first+Row(i))) { // as are all traces after an import
+				continue
+			}
 			p.unpack(p.opened, t.chunks, first+Row(i))
 			p.pack(&f, slots[i*size:][:size], p.opened)
 		}

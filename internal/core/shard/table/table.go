@@ -3,6 +3,7 @@
 package table
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"sync/atomic"
@@ -82,7 +83,9 @@ func First4Bytes(row []byte) uint64 { return uint64(le.Uint32(row)) }
 func First8Bytes(row []byte) uint64 { return le.Uint64(row) }
 
 // IsFree reports whether a row is all zeros.
-func IsFree(data []byte) bool { return !slices.ContainsFunc(data, func(b byte) bool { return b != 0 }) }
+func IsFree(data []byte) bool {
+	return len(data) == 0 || data[0] == 0 && bytes.Equal(data[1:], data[:len(data)-1])
+}
 
 // At returns a row that must not be changed. It is valid until a row is added.
 func (t *Table) At(r Row) []byte {
