@@ -18,7 +18,7 @@ The machine's speed moved by half within minutes. So the builds of one column ra
 | ns for a reading with its copies | run 1 | run 2 | run 3 | gain |
 |---|---|---|---|---|
 | Before | 8,103 | | 8,163 | |
-| Changed rows are marked in batches | 8,234 | | | None at 80,000 rows. |
+| Changed rows are marked in batches | 8,234 | | | None at 80,000 rows, and 2.6% at 1.5 million |
 | Rings with chains, and three rounds of reading ahead | 7,359 | 7,953 | | 11% |
 | Both buckets in one page, a few kinds at hand, one allocation for a held copy, and roomier traces | | 7,856 | | 1% together |
 | The latest rescues lie in the session's row (level 7) | | 7,254 | 6,532 | 8% |
