@@ -134,7 +134,8 @@ func idOf(meter uint32) string { return fmt.Sprintf("W-%010d", uint64(meter)*791
 
 // audit checks the counts, and looks up a sample of the meters.
 func (c *cli) audit(ctx context.Context, admin *client.Client, done *api.PutMetersResponse) error {
-	if c.Again && done.Known != c.Meters || !c.Again && done.Added+done.PerhapsNew != c.Meters {
+	// A leader that dies may have listed meters which the repeat then finds known.
+	if done.Added+done.PerhapsNew+done.Known != c.Meters || c.Again && done.Added > 0 || !c.Again && !c.Kill && done.Known > 0 {
 		return fmt.Errorf("of %d meters, the import says: %v", c.Meters, done)
 	}
 	fleet := c.fleet()
