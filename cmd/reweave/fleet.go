@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -54,6 +55,7 @@ func (c *metersExportCmd) Run(ctx context.Context) error {
 		request = report.Silent(time.Now())
 	}
 	return c.with(func(admin *client.Client) error {
+		debug.SetGCPercent(300) // it keeps only a few pages, and would collect after each
 		var from report.Registry = admin
 		if !term.IsTerminal(int(os.Stdout.Fd())) { // where the rows show the progress
 			top, err := admin.Topology(ctx)

@@ -133,7 +133,7 @@ func Export(ctx context.Context, from Registry, request *api.ListMetersRequest, 
 }
 
 func export(listed *api.ListedSession, labels *api.Labels, top *api.Topology, out *Rows) {
-	info, s := listed.Info, sessionOf(listed.Info)
+	info := listed.Info
 	var lastDay, lastTime, lastStation, overdue any // nil where nothing is known
 	if listed.LastDay > 0 {
 		lastDay = dayName(listed.LastDay)
@@ -144,9 +144,9 @@ func export(listed *api.ListedSession, labels *api.Labels, top *api.Topology, ou
 	if info.IntervalS > 0 {
 		overdue = listed.Overdue
 	}
-	out.Add(frame.EUI64(listed.Trouble.GetDevEui()).String(), s.DevAddr, s.ID, info.State == api.SessionState_SESSION_STATE_SUPERSEDED,
-		Text(s.Type), s.Profile, info.Fport, info.Confirmed, info.Adr, cmp.Or(info.ReadingBytes, top.ReadingBytes), meterlist.OtherFormats(info),
-		s.NextFCnt, s.CounterReset, lastDay, Sends(info), meterlist.Interval(info), lastTime, lastStation, overdue, max(1, info.FrameVersion),
+	out.Add(frame.EUI64(listed.Trouble.GetDevEui()).String(), frame.DevAddr(info.DevAddr).String(), sessionName(info.Session), info.State == api.SessionState_SESSION_STATE_SUPERSEDED,
+		Text(info.Type), explain.ProfileName(info.Profile), info.Fport, info.Confirmed, info.Adr, cmp.Or(info.ReadingBytes, top.ReadingBytes), meterlist.OtherFormats(info),
+		info.NextFcnt, info.CounterReset, lastDay, Sends(info), meterlist.Interval(info), lastTime, lastStation, overdue, max(1, info.FrameVersion),
 		Text(labels.GetExternalId()), labels.GetTags())
 }
 
