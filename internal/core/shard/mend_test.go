@@ -77,3 +77,28 @@ func TestAnOldPlainFrameAtASharedAddressIsStillCalledClean(t *testing.T) {
 		t.Errorf("its verdict is %v", v)
 	}
 }
+
+func TestAPressedLeaderMendsOnlyWhatSiblingsLeaveUnexplained(t *testing.T) {
+	for _, sibling := range []bool{false, true} {
+		r, crowd := newCrowd(t)
+		r.leader.Pace = func() leader.Pace { return leader.Pace{Wait: timing.SiblingsCome, Choosy: true} }
+		r.commit()
+		s, before := &crowd[3].session, len(r.delivered())
+		sent, _, _ := frame.Default().Encode(nil, s, frame.Uplink{FCnt: 101, Header: s.Usual, Payload: payload(100, 0)})
+		heard := damaged(&api.Report{Frame: sent, DataRate: 9})
+		r.offer(heard)
+		if r.wait(timing.SiblingsCome / 2); len(r.delivered()) > before {
+			t.Fatal("it was mended before its siblings had come")
+		}
+		if sibling {
+			r.offer(&api.Report{Frame: sent, DataRate: 9})
+		}
+		for range 5 {
+			r.wait(timing.SiblingsCome)
+		}
+		all := r.delivered()
+		if len(all) != before+1 || all[before].Recovered == sibling || r.verdictOf(heard).GetOutcome() != api.Outcome_OUTCOME_RECOVERED || len(r.searches) > 0 {
+			t.Errorf("with a sibling %t: the readings are %v, the verdict %v, and %d copies were searched", sibling, all[before:], r.verdictOf(heard), len(r.searches))
+		}
+	}
+}

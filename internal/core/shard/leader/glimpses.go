@@ -2,6 +2,7 @@ package leader
 
 import (
 	"slices"
+	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
@@ -17,8 +18,14 @@ import (
 //
 // It waits for the end of the pulse, and then looks once at each address that has had no intact frame.
 // So a station cannot learn from the time of its receipt how many of its guesses were like a meter's reading.
+//
+// While the search is Choosy it waits for a copy's siblings too. A clean one then spares it nearly half of its work, and the log as many rebuilt frames.
 type glimpses struct {
 	*term
+	// try writes a request's frame, and reports whether its tag has held.
+	try     func(now time.Duration, request *control.Candidates) bool
+	waiting bool // for siblings, as of the last Pace
+
 	damaged []damagedCopy
 	reports []byte                  // of those
 	newest  map[frame.NwkAddr]int32 // one more than its place in damaged
@@ -47,7 +54,7 @@ func (g *glimpses) noteIntact(addr frame.NwkAddr) { g.intact = append(g.intact, 
 
 // noteDamaged takes a copy that is being held, and its reason.
 func (g *glimpses) noteDamaged(u shown, reason api.Reason) {
-	if g.Models == nil || g.shard.Traces.Count() == 0 || !u.layout.HasChecks() || reason == api.Reason_REASON_NOISE && !g.shard.Sessions.AnyAtNwkAddr(u.addr) {
+	if g.waiting || !g.sees(u.layout) || reason == api.Reason_REASON_NOISE && !g.shard.Sessions.AnyAtNwkAddr(u.addr) {
 		return
 	}
 	g.reports = append(g.reports, u.report...)
@@ -55,8 +62,12 @@ func (g *glimpses) noteDamaged(u shown, reason api.Reason) {
 	g.newest[u.addr] = int32(len(g.damaged))
 }
 
+func (g *glimpses) sees(layout *frame.Layout) bool {
+	return g.Models != nil && g.shard.Traces.Count() > 0 && layout.HasChecks()
+}
+
 // run has each frame that it rebuilds tried.
-func (g *glimpses) run(try func(*control.Candidates)) {
+func (g *glimpses) run(now time.Duration) {
 	for i := 0; i < len(g.intact) && len(g.newest) > 0; i++ {
 		delete(g.newest, g.intact[i])
 	}
@@ -77,7 +88,7 @@ func (g *glimpses) run(try func(*control.Candidates)) {
 		g.warm(addrs)
 		for _, newest := range batch {
 			if request := g.rebuild(newest); request != nil {
-				try(request)
+				g.try(now, request)
 			}
 		}
 		batch = batch[:0]
@@ -103,25 +114,57 @@ func (g *glimpses) warm(addrs []frame.NwkAddr) {
 func (g *glimpses) rebuild(newest damagedCopy) *control.Candidates {
 	reports := append(make([]record.Report, 0, repair.MaxCopies), newest.report)
 	for at := newest.before; at > 0 && len(reports) < cap(reports); at = g.damaged[at-1].before {
-		if r := g.damaged[at-1].report; len(r.Frame()) == len(newest.report.Frame()) && !slices.ContainsFunc(reports, func(o record.Report) bool { return o.Station() == r.Station() }) {
+		if r := g.damaged[at-1].report; addsTo(reports, r) {
 			reports = append(reports, r)
 		}
 	}
 	slices.Reverse(reports)
+	return g.rebuildAt(newest.addr, reports, newest.noise)
+}
+
+// addsTo reports whether a copy may be a sibling of some others.
+func addsTo(reports []record.Report, r record.Report) bool {
+	return len(r.Frame()) == len(reports[0].Frame()) && !slices.ContainsFunc(reports, func(o record.Report) bool { return o.Station() == r.Station() })
+}
+
+// mendHeld takes its glimpse at a copy that has waited, and at those that wait with it. It reports whether it has written their frame.
+func (g *glimpses) mendHeld(now time.Duration, first *SearchRequest) bool {
+	if !g.sees(g.layoutOf(first.Report)) || !g.shard.Sessions.AnyAtNwkAddr(first.addr) || g.Shut != nil && g.Shut() || g.shard.Held.Get(first.Number) == nil {
+		return false
+	}
+	reports := append(make([]record.Report, 0, repair.MaxCopies), first.Report)
+	for r := first.next; r != nil && len(reports) < cap(reports); r = r.next {
+		if r.addr == first.addr && r.waits() && addsTo(reports, r.Report) {
+			reports = append(reports, r.Report)
+		}
+	}
+	request := g.rebuildAt(first.addr, reports, false)
+	if clear(g.senders); request == nil {
+		return false
+	}
+	for range reports { // the first is the oldest
+		request.Epochs = append(request.Epochs, uint32(g.shard.EpochAt(first.Since)))
+	}
+	return g.try(now, request)
+}
+
+// rebuildAt takes whether the newest report, which is the last, looks like noise.
+func (g *glimpses) rebuildAt(addr frame.NwkAddr, reports []record.Report, noise bool) *control.Candidates {
+	newest := reports[len(reports)-1]
 	g.frames = g.frames[:0]
 	for _, r := range reports {
 		g.frames = append(g.frames, r.Frame())
 	}
 	// A copy that looks like a meter's is nearly always that of the only one at its address.
-	scope := g.scopeOf(newest.report, false)
-	only, alone := g.onlyMeterAt(newest.addr)
+	scope := g.scopeOf(newest, false)
+	only, alone := g.onlyMeterAt(addr)
 	rows := []table.Row{only}
-	if !alone || newest.noise {
-		_, rows = g.sieve.sift(newest.addr, newest.report.Station(), scope, g.frames...)
+	if !alone || noise {
+		_, rows = g.sieve.sift(addr, newest.Station(), scope, g.frames...)
 	}
 	g.senders = g.senders[:0]
 	for _, r := range rows {
-		g.senders = g.appendSender(g.senders, r, len(newest.report.Frame()), scope, true)
+		g.senders = g.appendSender(g.senders, r, len(newest.Frame()), scope, true)
 	}
 	return g.rebuildFrom(reports, g.senders)
 }

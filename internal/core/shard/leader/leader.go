@@ -163,7 +163,8 @@ func New(shard View, log *entry.Reader, appliedAt, now time.Duration, settings S
 	l.keeper.resume(t, now)
 	l.checks = checks{term: t, keeper: &l.keeper, glimpses: &l.glimpses}
 	l.glimpses = glimpses{term: t, newest: map[frame.NwkAddr]int32{}}
-	l.searches.resume(t, &l.keeper, now)
+	l.glimpses.try = func(now time.Duration, request *control.Candidates) bool { return l.tryGlimpse(now, Nobody, request) }
+	l.searches.resume(t, &l.keeper, &l.glimpses, now)
 	if shard.Sealed() {
 		l.seal()
 	}
@@ -325,7 +326,7 @@ func (l *Leader) InLobby() int { return l.searches.lobby.count() }
 // It is due every timing.ShardTick, and sooner while Retrying or Postponing.
 func (l *Leader) Tick(now time.Duration) {
 	clock := now + l.skew
-	l.glimpses.run(func(request *control.Candidates) { l.tryGlimpse(now, Nobody, request) })
+	l.glimpses.run(now)
 	l.passOnHearings()
 	l.recent.tick(now)
 	l.keeper.tick(now)

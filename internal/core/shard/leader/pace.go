@@ -72,13 +72,13 @@ func (s *searches) want(r *SearchRequest) {
 // passOn passes on the copies that have waited, each with the others at its address.
 func (s *searches) passOn(clock time.Duration) {
 	pace := s.pace()
-	s.teaching = pace.teaches()
+	s.teaching, s.glimpses.waiting = pace.teaches(), pace.Choosy
 	for left := mostPassedOn; left > 0 && len(s.postponed) > 0 && s.postponed[0].Since <= clock-pace.Wait; left-- {
 		if left%table.WarmBatch == 0 {
 			s.warmRequests(s.postponed[:min(table.WarmBatch, len(s.postponed))])
 		}
 		switch first := pop(&s.postponed); {
-		case first.waits():
+		case first.waits() && first.passage != awaitingAnswer:
 			s.passOnOne(first, pace, clock)
 		case len(first.Finding()) > 0 && first.isPostponed() && s.teaching:
 			s.out.Searches = append(s.out.Searches, first)
@@ -101,6 +101,13 @@ func (s *searches) passOnOne(first *SearchRequest, pace Pace, clock time.Duratio
 			first.passage = passedAsFaint
 		} else {
 			s.lookUp(first, LookHere, clock)
+		}
+	case first.isPostponed() && pace.Choosy && s.glimpses.mendHeld(clock-s.skew, first):
+		for r := first; r != nil; r = r.next { // the entry will explain them
+			if r.addr == first.addr && r.isPostponed() && r.Finding() == nil {
+				r.passage = awaitingAnswer
+				s.lobby[0] = append(s.lobby[0], visitor{SearchRequest: r, sinceMs: uint32(clock.Milliseconds())})
+			}
 		}
 	case first.passage == postponed && s.isStranger(first) && s.lookUp(first, LookEverywhere, clock):
 	default:
@@ -159,6 +166,13 @@ func (s *searches) warmRequests(requests []*SearchRequest) {
 	}
 	s.warmed += s.shard.Arrivals.Warm(hashes)
 	s.warmMeters(len(waiting), func(i int) frame.NwkAddr { return waiting[i].addr })
+	if s.glimpses.waiting {
+		addrs := make([]frame.NwkAddr, 0, len(space))
+		for _, r := range waiting {
+			addrs = append(addrs, r.addr)
+		}
+		s.glimpses.warm(addrs)
+	}
 }
 
 func (r *SearchRequest) waits() bool {

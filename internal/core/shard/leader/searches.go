@@ -85,6 +85,7 @@ func (s *searches) explain(r *SearchRequest, f *record.Finding) {
 type searches struct {
 	*term
 	keeper    *keeper
+	glimpses  *glimpses
 	since     time.Duration // when the term began, on the shard's clock
 	givenUp   uint64        // the copies before this number have been
 	requests  requestIndex
@@ -94,8 +95,8 @@ type searches struct {
 	passes    passUpkeep
 }
 
-func (s *searches) resume(t *term, keeper *keeper, now time.Duration) {
-	*s = searches{term: t, keeper: keeper, since: now + t.skew, requests: newRequestIndex(t.MaxHeld)}
+func (s *searches) resume(t *term, keeper *keeper, glimpses *glimpses, now time.Duration) {
+	*s = searches{term: t, keeper: keeper, glimpses: glimpses, since: now + t.skew, requests: newRequestIndex(t.MaxHeld)}
 	for h := range t.shard.Held.From(0) {
 		t.room.Charge(h.Report.Station())
 		s.watch(h, s.addrOf(h), 0)

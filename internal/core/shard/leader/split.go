@@ -6,7 +6,7 @@ func (l *Leader) seal() {
 	l.recent, l.homes, l.holding = newRecent(0), nil, nil
 	l.checks, l.sweeps = checks{term: l.term, keeper: &l.keeper}, sweeps{term: l.term}
 	l.keeper.resume(l.term, 0)
-	l.searches.resume(l.term, &l.keeper, 0)
+	l.searches.resume(l.term, &l.keeper, &l.glimpses, 0)
 }
 
 // hearSealed is hear for the entry that seals the shard, and for later ones. The rows that earlier events name have gone.
