@@ -30,7 +30,7 @@ Each row is one run of 5M meters on three nodes of one core, on a busy machine, 
 - **Packed commands.** From level 7, a command's list of meters travels as steps between EUIs, raw keys, and settings that are spelt out once. That is 40 bytes in place of about 80. `Borrow` turns it back into the same messages, in memory that is used again, so no rule of a shard has a second form.
 - **Sessions that are alone.** A home says with `enrol` whether a session is its meter's only one. Such a one skips the steps that compare a meter's sessions, and so does one that is imported again. The last listing cannot simply go: another call may have enrolled a second session meanwhile, and marked this one before it was stored. So `check_alone` asks which are no longer alone. A call of new meters has four rounds.
 - **The short way.** `putNewcomer` takes only the steps of `putOne` that do anything for an address and key with no past. A property test gives both ways the same commands, and compares the states byte for byte. With the roomy indexes it took `BenchmarkImport` from 2,190 to 1,570 ns, and slots for a new page of horizons to 1,340.
-- **Roomy indexes.** An index grew by 1.4 times, so each row was entered three times more. In a rush it now grows by 2.4, and shrinks once the table is calm. That halved the time of indexing, from 320 to 110 ns in the benchmark. It costs 14 core-seconds or so after an import of 27M, and with whole chunks 0.3 GB of a node's peak.
+- **Roomy indexes.** An index grew by 1.4 times, so each row was entered three times more. In a rush it now grows by 2.4, and shrinks once the table is calm. That halved the time of indexing, from 320 to 110 ns in the benchmark. It costs about 10 core-seconds after an import of 27M, and with whole chunks 0.3 GB of a node's peak.
 - **Repeats side by side.** See below.
 
 Tables are not sized once from a count that the caller gives. What that could still save is the indexing above, about 3% of the CPU.
@@ -44,13 +44,23 @@ A call now runs alone only from its fourth repeat. On three single cores, the id
 
 ## The bytes
 
-**Checkpoints of whole tables were not the cause of the growth, and neither was anything else that reaches the disk.** The study read `write_bytes` in `/proc/PID/io`. That counts a whole folio of the page cache each time that the log touches one, so it grows with the number of syncs, and so with the duration.
+**What reaches the disk does not grow with the duration, so checkpoints of whole tables were not the cause.** The study read `write_bytes` in `/proc/PID/io`. That counts a whole folio of the page cache each time that the log touches one, so it grows with the number of syncs, and so with the duration.
 
-BYTES
+These are single runs of 3M meters, on three nodes that had a loop device to themselves. Each figure is for one meter, on all replicas.
 
-What was really written was the log, at about 130 bytes a meter on each replica, and the tables at 180, most of which were zeros. New rows now go through the columns that changes already used, and take 61. That costs 360 to 500 ns a meter, against 340. A table is left plain if it has at most 512 new rows, and at level 6, whose files must keep their bytes.
+| | the import took, s | bytes by the device's counter | bytes by `write_bytes` |
+|---|---|---|---|
+| Release 0.7 | 29 | 1,581 | 2,702 |
+| The same, slowed down | 120 | 1,592 | 4,264 |
+| Packed commands and compressed rows | 19 | 617 | 1,268 |
+| The same, slowed down | 120 | 661 | 3,202 |
+| With no zeros in the log's new files either | 15 | 367 | 351 |
+| The same, slowed down | 60 | 377 | 354 |
 
-A small fleet still pays more than 500 bytes a meter, for two costs that a cluster has once. The log's files are filled with zeros before their first use, up to about 0.7 GB a node. And a shard's tables are copied whole each time that it doubles, until it has 131,072 sessions, since its digests then get narrower.
+What 0.7 really wrote was the log, at about 130 bytes a meter on each replica, and the tables at 180, most of which were zeros. The log now takes about 60. New rows now go through the columns that changes already used, and take 61. That costs 360 to 500 ns a meter, against 340. A table is left plain if it has at most 512 new rows, and at level 6, whose files must keep their bytes.
+
+The log's new files were filled with zeros before their first use, which makes small syncs cheaper, and doubled the log's first lap. That now waits while an import runs. Those large writes had also made the large folios, so the two counters now agree.
+A shard's tables are still copied whole each time that it doubles, until it has 131,072 sessions, since its digests then get narrower. 1M meters took 297 bytes each, with much still to be checkpointed. A fleet so small that a few megabytes count takes more. Nothing larger than 27M was run.
 
 ## The order of calls
 
