@@ -57,6 +57,8 @@ func mostThreads() int {
 func (s *server) governThreads(ctx context.Context) {
 	defer runtime.GOMAXPROCS(cores)
 	g := newGovernor(cores)
+	var calm placeholder
+	defer calm.hold(false)
 	var at, spent time.Duration
 	n, most := s.node.Load(), mostThreads()
 	for ticker, rising := loop.NewTicker(loop.System, governEvery), false; ctx.Err() == nil; rising = !ticker.Wait(ctx, n.Quickened()) {
@@ -69,7 +71,8 @@ func (s *server) governThreads(ctx context.Context) {
 		}
 		total := cpuTime()
 		used := float64(total-spent) / float64(max(now-at, governEvery/2))
-		runtime.GOMAXPROCS(g.threads(now, used, least, most)) // the same number again costs nothing
+		threads := g.threads(now, used, least, most)
+		runtime.GOMAXPROCS(threads + calm.hold(1 < threads && threads < most)) // the same number again costs nothing
 		at, spent = now, total
 	}
 }
