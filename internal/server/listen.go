@@ -147,7 +147,6 @@ func (s *server) newGRPCServer() *grpc.Server {
 		// A fixed window turns off the pings that would estimate one, which
 		// cost as much as a station's own messages.
 		grpc.StaticStreamWindowSize(1<<20), grpc.StaticConnWindowSize(4<<20),
-		grpc.WriteBufferSize(gatherBytes/2), // a pulse's batches then take one system call
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
