@@ -153,8 +153,6 @@ const (
 	// Queue is how long reports may wait in a node before it refuses more, and Receipt how long an acknowledgement waits for others.
 	Queue   = 750 * time.Millisecond
 	Receipt = 75 * time.Millisecond
-	// BusyReceipt is the most that it waits on a node whose pulse is long.
-	BusyReceipt = 135 * time.Millisecond
 	// KeepAlive and FeedHeartbeat are how often an idle stream of receipts, and of a feed, says so.
 	KeepAlive     = 250 * time.Millisecond
 	FeedHeartbeat = 200 * time.Millisecond

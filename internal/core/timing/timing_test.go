@@ -60,8 +60,7 @@ func TestOrder(t *testing.T) {
 		{Paused + Waking + failover, Execute, "a command outlasts a short pause and a failover"},
 
 		{3 * KeepAlive, ClientSilence, "two late keep-alives move no station"},
-		{Receipt, BusyReceipt, "a longer pulse brings no more receipts"},
-		{Queue + BusyReceipt, ClientSilence, "a full queue moves no station"},
+		{Queue + Receipt, ClientSilence, "a full queue moves no station"},
 		{3 * FeedHeartbeat, ClientSilence, "two late heartbeats move no consumer"},
 		{Election + Heartbeat, OutOfTouch, "a stream outlasts an election"},
 

@@ -84,7 +84,6 @@ type Intake struct {
 	turnsAsked     atomic.Bool
 	awaited        []int        // the shards that stations wait for; scratch for Gather
 	roundTrip      atomic.Int64 // a time.Duration
-	receiptAfter   atomic.Int64 // another, which follows the pulse
 	acked, refused atomic.Uint64
 	crcsDropped    atomic.Uint64
 	door           atomic.Uint32 // a fitness.Door
@@ -159,11 +158,6 @@ func (in *Intake) Counts() (acked, refused uint64) { return in.acked.Load(), in.
 // Gather reads the polled stations, and sends all the reports that have come
 // since the last call to their shards. It returns their number.
 func (in *Intake) Gather() (count int) {
-	var period time.Duration
-	if in.cfg.NextPulse != nil {
-		_, period = in.cfg.NextPulse()
-	}
-	in.receiptAfter.Store(int64(receiptAfter(period)))
 	in.pollers.read()
 	store := in.cfg.Store
 	if in.wokeUp() {

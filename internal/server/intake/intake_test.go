@@ -19,7 +19,6 @@ import (
 	"fernmoor.example/reweave/internal/core/fitness"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shardmap"
-	"fernmoor.example/reweave/internal/core/timing"
 )
 
 const testShards = 4
@@ -265,20 +264,15 @@ func TestAcknowledgementsAreFewUnlessAStationWaitsForThem(t *testing.T) {
 		reports  int
 		waitedMs uint32
 		refused  bool
-		pulse    time.Duration
-		after    time.Duration // 0 for at once
+		prompt   bool
 	}{
-		"a usual station": {reports: 2, after: timing.Receipt},
-		"a short pulse":   {reports: 2, pulse: 20 * time.Millisecond, after: timing.Receipt},
-		"a long pulse":    {reports: 2, pulse: 72 * time.Millisecond, after: 135 * time.Millisecond},
-		"a very long one": {reports: 2, pulse: time.Second, after: timing.BusyReceipt},
-		"a busy one":      {reports: plenty, pulse: time.Second},
-		"one that lags":   {reports: 2, waitedMs: 500, pulse: time.Second},
-		"a refusal":       {reports: 2, refused: true, pulse: time.Second},
+		"a usual station": {reports: 2},
+		"a busy one":      {reports: plenty, prompt: true},
+		"one that lags":   {reports: 2, waitedMs: 500, prompt: true},
+		"a refusal":       {reports: 2, refused: true, prompt: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 1e9)
-			r.cfg.NextPulse = func() (_, period time.Duration) { return 0, c.pulse }
 			s := r.connect(1)
 			r.admit(s, r.batch(1, 0))
 			r.Gather()
@@ -293,7 +287,7 @@ func TestAcknowledgementsAreFewUnlessAStationWaitsForThem(t *testing.T) {
 			r.admit(s, r.batch(c.reports, c.waitedMs))
 			before := r.gatheredAt // the reports may have come at any time since
 			r.Gather()
-			if c.after == 0 && !s.isDue(r.now()) || c.after > 0 && s.isDue(before+c.after-1) || !s.isDue(max(r.now(), before+c.after)) {
+			if c.prompt && !s.isDue(r.now()) || !c.prompt && s.isDue(before+receiptAfter-1) || !s.isDue(max(r.now(), before+receiptAfter)) {
 				t.Errorf("the next receipt is due in %v", time.Duration(s.due.Load())-r.now())
 			}
 		})

@@ -23,7 +23,6 @@ type Socket struct {
 	polled   bool
 	fd       int
 	released bool
-	answered bool   // something has been written since the last read
 	unread   []byte // lent by the poller, for TLS to take
 	unsent   []byte // what the kernel had no room for
 }
@@ -75,20 +74,9 @@ func (s *Socket) transfer(call uintptr, data []byte) (int, error) {
 
 // fill reads once into buf, and lends it to Read.
 func (s *Socket) fill(buf []byte) error {
-	if !s.answered {
-		s.delayAck()
-	}
-	s.answered = false
 	n, err := s.transfer(unix.SYS_RECVFROM, buf)
 	s.unread = buf[:n]
 	return err
-}
-
-// delayAck leaves TCP's acknowledgement to the receipt that follows a read. Once a message
-// has had none, the kernel would send a packet of its own for each, which costs over half as much as a receipt.
-func (s *Socket) delayAck() {
-	var off int32
-	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(s.fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&off)), 4, 0) // a refusal costs only that
 }
 
 func (s *Socket) Read(p []byte) (int, error) {
@@ -113,7 +101,7 @@ func (s *Socket) Write(p []byte) (int, error) {
 	case len(s.unsent) > maxUnsent:
 		return 0, errors.New("the station does not read")
 	}
-	if s.answered = true; len(s.unsent) > 0 {
+	if len(s.unsent) > 0 {
 		s.unsent = append(s.unsent, p...)
 		return len(p), s.drain()
 	}

@@ -24,13 +24,14 @@ const (
 	// one another, since a receipt costs far more than an id in it.
 	gatherFor = 8 * time.Millisecond
 	// Nobody waits for an acknowledgement, and it costs as much as the reports in it.
-	// So one goes some time after its first report may have come, unless the station had been
+	// So one goes receiptAfter its first report may have come, unless the station had been
 	// idle, or may be holding reports back for it: it has had plenty answered, or has
 	// lately been refused or behind. A node that refuses spaces them idleAfter apart even then.
-	idleAfter   = 200 * time.Millisecond
-	plenty      = 32
-	behindAfter = 100 * time.Millisecond
-	promptFor   = 2 * time.Second
+	receiptAfter = timing.Receipt
+	idleAfter    = 200 * time.Millisecond
+	plenty       = 32
+	behindAfter  = 100 * time.Millisecond
+	promptFor    = 2 * time.Second
 	// A stream is not read while this many of its reports are unanswered, or
 	// their receipts unsent.
 	maxUnanswered = 16 * api.MaxBatchReports
@@ -291,7 +292,6 @@ func (s *stream) answered(now, cameAt time.Duration, reports int, acked bool) {
 		due += gatherFor
 	}
 	if acked && now < s.idleFrom && s.unsent < plenty && !s.finished {
-		receiptAfter := time.Duration(s.intake.receiptAfter.Load())
 		if s.intake.Level() == admit.Refuse { // its answers are late already. Not sooner, or a failover would last that much longer
 			due = max(due, cameAt+receiptAfter, s.idleFrom)
 		} else if now >= s.promptUntil {
@@ -299,11 +299,6 @@ func (s *stream) answered(now, cameAt time.Duration, reports int, acked bool) {
 		}
 	}
 	s.dueBy(due)
-}
-
-// receiptAfter lets a receipt cover two pulses. It goes by the reports' age, so it adds nothing to the wait of one that a failover has delayed.
-func receiptAfter(period time.Duration) time.Duration {
-	return min(max(2*period-period/8, timing.Receipt), timing.BusyReceipt)
 }
 
 // askToMove reports false if the station has been asked already.
