@@ -1,7 +1,7 @@
 # Fewer threads and receipts
 
 A report cost about 41 µs in the main job of 860b9b12, and some 45% of that went in moving and storing bytes. The goal for that part was half.
-**It was not reached.** @@SUMMARY
+**It was not reached.** Fewer threads and a calm monitor gave most of what was gained. Fewer receipts were built, and left out for the sake of failover.
 
 ## Where the time went
 
@@ -41,8 +41,8 @@ Those runs had a third of the main job on four shared cores, at the same rate fo
 | change | how it was measured | without | with |
 |---|---|---|---|
 | The poller reads eight stations' TLS keys, buffers and streams ahead | Samples in sockets and admission, of about 7,600 in a node | 953 | 856 |
-| A receipt covers two pulses | The same run | 856 | 770 |
-| And TCP's acknowledgement is left to the receipt | Samples in sockets, of about 6,900. With a receipt in every pulse they were 715 | 594 | 498 |
+| A receipt covers two pulses (left out) | The same run | 856 | 770 |
+| And TCP's acknowledgement is left to the receipt (left out) | Samples in sockets, of about 6,900. With a receipt in every pulse they were 715 | 594 | 498 |
 | A placeholder keeps Go's monitor calm | The monitor's wakings a second, and its % of a core | 1,363, 3.6 | 224, 0.8 |
 | Packing in one pass, with frames compared by words | ns for a verdict and a reading, from a storm's feeds with cold caches, best of 40 | 319, 620 | 263, 486 |
 | Columns are transposed with AVX2 | The same, two runs in a quieter minute | 243 to 272 | 249 to 260 |
@@ -67,7 +67,25 @@ The next table is from a machine that ran nothing else. Two clusters of 3 x 4 co
 The governor had only three steps, and a burst of 100 ms gave a node seven threads for 2 s. It now has a step for each core, and gives one up after 0.5 s. A change of leader brings all of them at once.
 Fewer threads gain more than the scheduler's whole share, so some of the gain must be warmer caches. That is inferred.
 
-@@SECOND
+The second trial killed a node after 12 s. All but its first row have the cheaper applying and searching of the same day too, and receipts for two pulses. "Steady" is from 2 to 12 s.
+
+| three runs each | µs a report | steady | delivery p99, ms | failover, ms | peak MB |
+|---|---|---|---|---|---|
+| 860b9b12 | 50.7, 43.2, 44.0 | 48.4, 43.6, 41.8 | 182 to 189 | 305, 234, 242 | 1,186 to 1,237 |
+| Without the placeholder | 39.4, 37.1, 40.1 | 36.1, 33.7, 34.7 | 169 to 172 | 314, 292, 303 | 1,112 to 1,179 |
+| With it | 34.8, 33.7, 35.0 | 34.1, 31.9, 30.7 | 169 to 173 | 312, 293, 303 | 1,127 to 1,252 |
+| And a build guided by a profile | 34.9, 36.3, 33.8 | 32.5, 32.9, 31.1 | 171 to 173 | 314, 292, 361 | 1,117 to 1,190 |
+| **Or at least three threads, and not two** | 31.2, 39.7, 33.9 | 29.5, 35.6, 31.9 | 163 to 170 | 327, 295, 348 | 1,136 to 1,381 |
+
+With two threads, a normal day's delivery took 142 to 148 ms at p99, against 130 to 139. The third costs nothing that these runs could show, so it stays.
+
+**The guided build is left out.** It seemed to save 5% in the first trial, where it twice ran beside the cheapest variant. In the second it saved nothing, as [before](a-pulse-that-follows-the-load.md#what-did-not-help), and it compiles everything once more.
+
+**Receipts for two pulses are left out too.** They save about 3%. I had thought that going by a report's age would leave failover as it was, since a report that has waited is answered at once.
+But a node dies with reports that it has stored and not answered, and their stations wait for the whole failover on top. No reading comes later, but the longest wait for a receipt grew by about 60 ms, and the usual one by 40.
+`experiments/receipts/trial.patch` has them, with `TCP_QUICKACK`, and applies to the commit that added it.
+
+
 
 ## Go's monitor
 
@@ -81,7 +99,7 @@ The monitor naps for 20 µs at a time after each system call that finds it aslee
 | `GODEBUG=schedtrace=2000000000`, under which it never sleeps soundly | 151 to 185 | 0.4 to 0.5 | The node must execute itself again. By the runtime's source, a panic then lists every goroutine, and a stray line reaches the log every 23 days |
 | **A goroutine that sleeps without telling the runtime** | 224 | 0.8 | |
 
-The placeholder runs only between two threads and all of them. So an idle node, an overloaded one and a failover are as they were.
+The placeholder runs only while the node has more than one thread and fewer than all. So an idle node, an overloaded one and a failover are as they were.
 
 ## What did not help, or was not built
 
@@ -97,4 +115,4 @@ The placeholder runs only between two threads and all of them. So an idle node, 
 
 ## What stands in the way
 
-No purpose in this part is now over 5%. The largest are the kernel's work for one message of each station in each pulse, which only a longer pulse would cut, and packing on three replicas, whose profile has no function over 8%.
+The largest purposes left are the kernel's work for one message of each station in each pulse, which only a longer pulse would cut, and packing on three replicas, whose profile has no function over 8%.

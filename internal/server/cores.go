@@ -18,6 +18,8 @@ const (
 	crowded, crowdedLasts = 0.7, 500 * time.Millisecond
 	// wantedLasts is how long threads stay that the node has asked for.
 	wantedLasts = 2 * time.Second
+	// With fewer than leastThreads, those that wait for the disk hold up readings, unless the node is idle.
+	leastThreads = 3
 )
 
 // governor chooses how many threads may run goroutines: as few as the load needs. Whenever a goroutine becomes ready, Go wakes
@@ -62,7 +64,7 @@ func (s *server) governThreads(ctx context.Context) {
 	var at, spent time.Duration
 	n, most := s.node.Load(), mostThreads()
 	for ticker, rising := loop.NewTicker(loop.System, governEvery), false; ctx.Err() == nil; rising = !ticker.Wait(ctx, n.Quickened()) {
-		now, least := loop.System.Now(), min(2, cores)
+		now, least := loop.System.Now(), min(leastThreads, cores)
 		switch {
 		case rising || n.Pressed(): // how far a load will rise is not known yet
 			least = most
