@@ -96,3 +96,7 @@ Three nodes, of which one was killed, took 12,000 readings in `storm` with noise
 - The list takes bytes to be independent. With no prediction it therefore cannot try the values of one wrong symbol, which is why random payloads gain so little.
 - The received CRC is not used, except by `plain`'s search for meters with no model.
 - `pilot` has no row for this profile. With one, it said 62.3% where the truth was 63.1, but 83.8 where it was 77.1, with damage that follows the signal. We have not traced that, so the row is left out.
+
+## A tester's find
+
+`meters correct` gave a conformant reading with its tag, if the line that it was given had no profile, as those from the manual's SQL had not. It now goes by the length of the payload that was delivered, or else by the registration.

@@ -14,6 +14,8 @@ These are points gained on the fitting half, with most clean lines dropped. Each
 | That, and every value of each symbol of the address | 0.4 | 0.4 | Three times the whole search's time for `full` |
 | **The first, on a calm node, 500 times a second at most, and for `full` only in its Full search** | 0.2 | 0.1 to 0.2 | About 4 µs for each lost reading |
 
+At first any address within 8 bits of the shown one was referred. For `full`, the strangers among those cost wholly rewritten readings 0.14 points and 30% more failed trials. Within 6 bits, and only in a fleet that sends version 3, that loss is gone and the gain stays.
+
 We had expected the address's neighbours to find half, since half of such addresses have one wrong symbol. They found a sixth, and we have not traced why.
 A third fingerprint would cost every clean reading an entry in the index, and was not built.
 

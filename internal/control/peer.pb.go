@@ -1659,7 +1659,7 @@ type Stray struct {
 	WaitedS uint32 `protobuf:"varint,5,opt,name=waited_s,json=waitedS,proto3" json:"waited_s,omitempty"`
 	// The record.Epoch in which its shard took it in.
 	Epoch uint32 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// In a look-up: it is for search.AddressesNear.
+	// In a look-up: a fingerprint may have one wrong symbol.
 	Near          bool `protobuf:"varint,60,opt,name=near,proto3" json:"near,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

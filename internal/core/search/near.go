@@ -8,6 +8,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/history"
+	"fernmoor.example/reweave/internal/core/shard/arrivals"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/trellis"
 )
@@ -27,9 +28,9 @@ func (w *Worker) seekNear(c *Copy) {
 	}
 }
 
-// AddressesNear is Addresses for such a copy. So many queries find some strangers, so it takes only addresses like the one that is shown.
-func AddressesNear(index *history.Index, lengths frame.Lengths, r record.Report) []frame.NwkAddr {
-	const mostFlips = 8 // which one stranger in 19 is within
+// addressesNear is Addresses for such a copy. So many queries find some strangers, so it takes only addresses like the one that is shown.
+func addressesNear(index *history.Index, lengths frame.Lengths, styles arrivals.Styles, r record.Report) []frame.NwkAddr {
+	mostFlips := 8 // which one stranger in 19 is within
 	data, sf := r.Frame(), int(r.SF())
 	if sf < frame.MinSF || sf > frame.MaxSF {
 		return nil
@@ -42,12 +43,15 @@ func AddressesNear(index *history.Index, lengths frame.Lengths, r record.Report)
 		if layout, _ = lengths.Layouts(len(data)); layout == nil {
 			return nil
 		}
+		mostFlips = 6 // one in 137: such a frame shows no counter, so a stranger can mislead its search
 		var early *frame.Layout
 		cipher = func(n int) []byte {
 			if !frame.Carries(len(data), n) {
 				return nil
 			}
-			early = frame.FullLayout(len(data), n, 0).InVersion(frame.EarlyVersion)
+			if early = frame.FullLayout(len(data), n, 0).InVersion(frame.EarlyVersion); !styles.Has(early) {
+				return nil
+			}
 			return early.AppendCipher(space[:0], data)
 		}
 		symbolOf = func(_, bit int) int { return frame.SymbolOf(early.ReadingBit(bit), sf) }

@@ -218,7 +218,7 @@ func (g *group) referred() bool {
 // that were expected to send what a frame carries. See seekNear for near.
 func Addresses(index *history.Index, lengths frame.Lengths, styles arrivals.Styles, r record.Report, near bool) []frame.NwkAddr {
 	if near {
-		return AddressesNear(index, lengths, r)
+		return addressesNear(index, lengths, styles, r)
 	}
 	queries := Queries(make([]history.Query, 0, 32), index, lengths, styles, r)
 	index.Warm(queries)

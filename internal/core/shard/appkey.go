@@ -152,16 +152,28 @@ func (s *State) AppKeyChanges() uint64 { return s.totals.AppKeyChanges }
 // AppKeys are the present AppSKeys of some live sessions, by their ids.
 type AppKeys map[uint64]frame.Key
 
-// AppKeysFor returns the keys that would decrypt some readings now.
+// AppKeysFor returns the keys that would decrypt some readings now. It gives back the profile to those that have had a tag, and come without one.
 func (s *State) AppKeysFor(readings []*api.Reading) AppKeys {
 	keys := AppKeys{}
 	for _, reading := range readings {
 		r, stored := s.sessions.RowOf(record.Origin{EUI: reading.GetDevEui(), Session: reading.GetSession(), Addr: frame.DevAddr(reading.GetDevAddr())})
 		if stored && s.sessions.At(r).Live() && !record.LacksAppSKey(s.sessions.At(r)) {
 			keys[reading.Session] = s.sessions.At(r).AppSKey()
+			if reading.Profile == api.Profile_PROFILE_UNSPECIFIED && hadTag(s.sessions.Ways(), s.sessions.At(r), reading) {
+				reading.Profile = api.Profile_PROFILE_CONFORMANT
+			}
 		}
 	}
 	return keys
+}
+
+// hadTag goes by the payload that was delivered. Without one it can only go by the present registration.
+func hadTag(ways sessions.Ways, m record.Session, r *api.Reading) bool {
+	readingLen := len(r.Ciphertext()) - frame.PayloadTagLen
+	if len(r.Payload) > 0 {
+		return len(r.Payload) == readingLen
+	}
+	return ways.HasTag(m, uint8(r.GetFport()), readingLen+frame.PayloadTagLen)
 }
 
 // Correct decrypts readings again, and returns those whose payloads come out otherwise, changed in place.

@@ -45,18 +45,21 @@ func (s Ways) HeaderFor(m record.Session, readingLen int) (record.Usual, bool) {
 	return record.Usual{}, false
 }
 
-// ProfileOf returns the profile in which a session has sent a verified frame of some layout. Only its registration
-// tells a conformant frame from a plain one: the payload has a registered port, and is a tag longer than that format's reading.
-// Replicas have no tag key, and all must give the same reading.
+// ProfileOf returns the profile in which a session has sent a verified frame of some layout.
 func (s Ways) ProfileOf(m record.Session, sent *frame.Layout, data []byte) frame.Profile {
-	if m.Profile() != frame.Conformant || !sent.IsStandard() {
-		return sent.Profile()
+	if m.Profile() == frame.Conformant && sent.IsStandard() {
+		if u, _ := frame.SplitPHYPayload(data, 0); s.HasTag(m, u.Header.Port, len(u.Payload)) {
+			return frame.Conformant
+		}
 	}
-	u, _ := frame.SplitPHYPayload(data, 0)
-	if usual, ok := s.HeaderFor(m, len(u.Payload)-frame.PayloadTagLen); ok && usual.Header().Port == u.Header.Port {
-		return frame.Conformant
-	}
-	return frame.Plain
+	return sent.Profile()
+}
+
+// HasTag reports whether a payload begins with the conformant profile's tag. Only the registration tells: it has a registered
+// port, and is a tag longer than that format's reading. Replicas have no tag key, and all must give the same reading.
+func (s Ways) HasTag(m record.Session, port uint8, payloadLen int) bool {
+	usual, ok := s.HeaderFor(m, payloadLen-frame.PayloadTagLen)
+	return ok && m.Profile() == frame.Conformant && usual.Header().Port == port
 }
 
 // Append appends the ways in which a session may have sent a frame of some layout, likeliest first.
