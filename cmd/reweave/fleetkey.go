@@ -84,7 +84,7 @@ func readEUIs(list io.Reader) (meters []frame.EUI64, _ error) {
 			return nil, err
 		}
 		cell, _, _ := strings.Cut(strings.ReplaceAll(row[0], "\t", ";"), ";")
-		eui, err := frame.ParseEUI64(strings.Trim(cell, `" `))
+		eui, err := frame.ParseEUI64(strings.TrimPrefix(strings.ToLower(strings.Trim(cell, `" `)), "0x"))
 		if err == nil {
 			meters = append(meters, eui)
 		} else if isHeading := first && strings.Contains(strings.ToLower(cell), "eui"); !isHeading {

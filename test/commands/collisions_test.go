@@ -22,7 +22,7 @@ import (
 func (s *site) tagKeys(fleetKey string, meters []meter) (keys []frame.TagKey) {
 	list := "\ufeffDevEUI;serial\r\n"
 	for _, m := range meters {
-		list += fmt.Sprintf("%016X;7\r\n", m.eui)
+		list += fmt.Sprintf("%s%016X;7\r\n", []string{"0x", "", ""}[m.eui%3], m.eui)
 	}
 	s.write("factory.csv", list)
 	for _, row := range strings.Fields(s.run("frame tag-keys factory.csv --fleet-key " + fleetKey))[1:] {
