@@ -77,7 +77,7 @@ Flags amid other damage are believed only if part of the MIC agrees, or if the n
 
 | on the quoting half | recovered, % |
 |---|---|
-| `day`, with seeds 7101, 7102 and 7103 | 85.0, 86.3, 86.5 |
+| `day`, with seeds 7101, 7102 and 7103 | 84.9, 86.2, 86.4 |
 | `storm` | 96.1 |
 | `town`, which is in neither mix | 88.9 |
 | `bytes` | 92.7 |
