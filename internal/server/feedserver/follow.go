@@ -37,6 +37,7 @@ type follower struct {
 	inTouchAt   time.Duration
 	sentAt      time.Duration // its last batch
 	timelyUntil time.Duration // see isBehind
+	wasNearEnd  bool
 	largeUntil  time.Duration
 	withTypes   bool
 	labelling

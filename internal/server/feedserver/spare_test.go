@@ -55,6 +55,13 @@ func TestAReaderThatIsFarBehindWaitsForSpareTimeAndKeepsItsBeat(t *testing.T) {
 	if far.offset > 0 || len(beats.ends) < int(2*time.Second/timing.FeedHeartbeat)-1 || near.offset < records.End() {
 		t.Errorf("with no spare time, one reader is at %d after %d batches, and the other at %d", far.offset, len(beats.ends), near.offset)
 	}
+	for range 2 * farBehind {
+		records.Append(record.ErasedReading)
+	}
+	records.Publish()
+	if !world.Run(4*time.Second, func() bool { return near.offset == records.End() }) {
+		t.Errorf("after a burst, the live reader has stopped at %d of %d", near.offset, records.End())
+	}
 	process.Go(func() {
 		loop.Every(ctx, process, timing.Watch, func() { gauge.Update(admit.Signals{Now: process.Now()}) })
 	})

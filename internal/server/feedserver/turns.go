@@ -8,8 +8,9 @@ import (
 	"fernmoor.example/reweave/internal/loop"
 )
 
-// A stream that is behind reads only in the node's spare time. It is so once it has over farBehind records to read, or has not
-// been near the end for timing.Deadline. The others have little to make up, and their readings may still be in time.
+// A stream that is behind reads only in the node's spare time. It is so if it begins with over farBehind records to read, or has not
+// been near the end for timing.Deadline. The others' readings may still be in time. In an overload farBehind is under a
+// second of one shard, so a live stream that hiccups must not count as behind: it would then stay so.
 // Those that need the disk take turns too, one for each core. If hundreds were ready to run, every report would wait for a time slice of each.
 const farBehind, nearEnd = 1 << 15, 1 << 10
 
@@ -22,12 +23,12 @@ func (f *follower) isBehind() bool {
 		}
 	}
 	lag := f.feed.End() - min(f.offset, f.feed.End())
-	return lag > farBehind || lag > nearEnd && now >= f.timelyUntil
+	return lag > farBehind && !f.wasNearEnd || lag > nearEnd && now >= f.timelyUntil
 }
 
 func (f *follower) noteProgress() {
 	if f.feed.End() <= f.offset+nearEnd {
-		f.timelyUntil = f.server.now() + timing.Deadline
+		f.timelyUntil, f.wasNearEnd = f.server.now()+timing.Deadline, true
 	}
 }
 
