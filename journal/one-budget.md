@@ -23,7 +23,7 @@ Packing as a feed is written still follows the cores' use, because putting it of
 
 ## Second passes
 
-**The limit.** A pass must unpack each verdict once, at about 0.15 µs, and search each unexplained report once. A round measured 0.1 to 0.2 ms for that. For 36M reports of which 1% are unexplained, that is 5 and 70 core-seconds, or a second on 96 cores. One hold of 4 s must follow, and the last copies' own hold comes first. So the limit is about 10 s from the last report, nearly all of it waiting.
+**The limit.** A pass must unpack each verdict once, at up to 0.4 µs, and search each unexplained report once. A round measured 0.1 to 0.2 ms for that. For 36M reports of which 1% are unexplained, that is 14 and 70 core-seconds, or a second on 96 cores. One hold of 4 s must follow, and the last copies' own hold comes first. So the limit is about 10 s from the last report, nearly all of it waiting.
 
 | what took the time | now |
 |---|---|
