@@ -155,6 +155,9 @@ func (h *Historian) recallSome(ctx context.Context, turn *atomic.Uint32) bool {
 // fit renews the models, and sizes the index.
 func (h *Historian) fit(ctx context.Context) {
 	for loop.Sleep(ctx, h.cfg.Process, fitEvery) && h.cfg.Spare.Await(ctx, admit.Fit) {
+		for _, l := range h.attached() {
+			l.count() // before the fit, or the first refill would go into an index that is sized for nobody
+		}
 		if h.cfg.Starting != nil && h.cfg.Starting() {
 			continue
 		}
@@ -168,7 +171,6 @@ func (h *Historian) fit(ctx context.Context) {
 		}
 		var sessions, traces, extra int
 		for _, l := range h.attached() {
-			l.count()
 			sessions, traces, extra = sessions+int(l.sessions.Load()), traces+int(l.traces.Load()), extra+int(l.bookmarks.Load())
 		}
 		if !h.Predicts() { // so there is nothing to enter
