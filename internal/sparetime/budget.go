@@ -50,21 +50,20 @@ func (b *Budget) Book(w admit.Work, worked time.Duration) {
 
 // Await waits until Has, and reports whether ctx lives.
 func (b *Budget) Await(ctx context.Context, w admit.Work) bool {
-	return b.awaitUntil(ctx, w, loop.Forever) && ctx.Err() == nil
+	return b.awaitFor(ctx, w, loop.Forever) && ctx.Err() == nil
 }
 
-func (b *Budget) awaitUntil(ctx context.Context, w admit.Work, until time.Duration) bool {
-	for b != nil {
+func (b *Budget) awaitFor(ctx context.Context, w admit.Work, patience time.Duration) bool {
+	if b == nil {
+		return true
+	}
+	for began := b.process.Now(); ; {
 		now := b.process.Now()
-		wait := b.spare.Wait(now, w)
-		if wait == 0 {
-			break
-		}
-		if now >= until || !loop.Sleep(ctx, b.process, min(max(wait, slice), lookEvery, until-now)) {
-			return false
+		wait, left := b.spare.Wait(now, w), patience-(now-began)
+		if wait == 0 || left <= 0 || !loop.Sleep(ctx, b.process, min(max(wait, slice), lookEvery, left)) {
+			return wait == 0
 		}
 	}
-	return true
 }
 
 // Do runs one piece of work in a turn. It reports false, and does nothing, if ctx ends first.
@@ -101,7 +100,7 @@ func (b *Budget) TakeWithin(ctx context.Context, w admit.Work, patience time.Dur
 		return Turn{}, false
 	}
 	// The debt is paid before the work, or a crowd's first pieces would take seconds of every core.
-	if !b.awaitUntil(ctx, w, now+min(patience, loop.Forever-now)) {
+	if !b.awaitFor(ctx, w, patience-(b.process.Now()-now)) {
 		b.places[w].Release()
 		return Turn{}, false
 	}
