@@ -28,8 +28,10 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [demodulated-damage](demodulated-damage.md) | Damage from a receiver that others wrote, its mixes, and how a pilot estimates the share of collisions. |
 | [frame-version-3](frame-version-3.md) | Where the tag and the checks go, and what that costs on the old models. |
 | [decoding-collisions](decoding-collisions.md) | What the decoders gained on that damage, and why unmodified meters gained nothing. |
-| [conformant-profile](conformant-profile.md) | A bound for a profile inside a conformant frame, which is not built. |
+| [conformant-profile](conformant-profile.md) | The conformant profile's key, layout, proof and decoder, and what each change gained. |
 | [risk-rules](risk-rules.md) | The finer rules of the risk budget. |
+| [damaged-addresses](damaged-addresses.md) | Look-ups that allow a wrong symbol, and the bound on version 3. |
+| [against-other-methods](against-other-methods.md) | Reweave beside majority votes, bit searches and splicing. |
 
 ## Repair from history
 
@@ -108,6 +110,8 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [which-app-key](which-app-key.md) | A frame that cannot show its AppSKey waits until the operator says when that changed. |
 | [who-may-vote](who-may-vote.md) | Why no stale disk or process elects a leader after a growth or a thaw, and where no rule can help. |
 | [work-follows-pace](work-follows-pace.md) | One measure of a node's pace, how work moves by it, and two policies compared. |
+| [measuring-speed](measuring-speed.md) | A processor is judged by what it offers, and not by its queue. |
+| [replication-in-detail](replication-in-detail.md) | The rules for histories, lost peers, gaps and splits, which the manual sums up. |
 
 ## Storage and formats
 
@@ -151,6 +155,8 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [credit-and-invitations](credit-and-invitations.md) | A shard's answers are its credit, and refused reports are invited back. |
 | [handshakes-after-a-restart](handshakes-after-a-restart.md) | Why restarted nodes never met under dialling stations. |
 | [after-an-overload](after-an-overload.md) | The restless meter, why throughput falls after an overload, and the budget of spare time. |
+| [one-budget](one-budget.md) | One budget for all work that can wait. |
+| [live-reports-first](live-reports-first.md) | A backlog that fills the cores, and where its time goes. |
 
 ## Cost and scale
 
@@ -181,6 +187,9 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [priced-searches](priced-searches.md) | Searches pay their way in finds, a key stream sifts an address's meters, and noise waits in a lobby. |
 | [wanted-by-a-cover](wanted-by-a-cover.md) | Lists of wanted copies go to nodes that cover all shards. |
 | [a-cheaper-apply](a-cheaper-apply.md) | The index is kept within `Apply`. There is no second path for usual readings, and a leader does not pack for its followers. |
+| [a-cold-apply](a-cold-apply.md) | What each change to `Apply`, traces and fits gains, and why the accounts stay replicated. |
+| [a-faster-import](a-faster-import.md) | Where an import's time and bytes went. |
+| [fewer-threads-and-receipts](fewer-threads-and-receipts.md) | What moving and storing bytes costs, and why receipts still go in every pulse. |
 
 ## Stations, consumers and outside systems
 
@@ -220,6 +229,7 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [the-layout](the-layout.md) | Which package and type owns what, and how each move was checked. |
 | [where-to-send-a-crew](where-to-send-a-crew.md) | Each gateway is judged against the median one, and no acknowledgement silences a loss for good. |
 | [a-bridge-to-basics-station](a-bridge-to-basics-station.md) | A server allows a gateway one connection, so a bridge holds it for the agent and the forwarder. |
+| [labels-with-readings](labels-with-readings.md) | Where external ids and tags join the readings. |
 
 ## Operators
 
@@ -235,6 +245,7 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [barred-nodes](barred-nodes.md) | Clients weigh the nodes' word on which nodes are barred. |
 | [overdue-by-intervals](overdue-by-intervals.md) | Overdue readings come from the meters' intervals alone. |
 | [true-answers](true-answers.md) | What `status`, histories and reports claimed without knowing it. |
+| [meters-read](meters-read.md) | The share of meters read, and why recovered and rescued differed. |
 
 ## Testing and measuring
 
@@ -309,6 +320,8 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | `runs/check-of-*-0.7.md` | Other testers' checks of the fixes in release 0.7, and of the tests that changed. |
 | [check-of-changed-tests-0.8](runs/check-of-changed-tests-0.8.md) | A model's check of each test that was changed for 0.8, and of the shortened pages. |
 | [testers/changes-0.8](runs/testers/changes-0.8.md) | What a tester, a model, found in the changes since 0.7, and what held. |
+| [fine-print-of-formats-and-history](runs/fine-print-of-formats-and-history.md) | Finer rules of formats and history. |
+| [fine-print-of-forwarders-and-meters](runs/fine-print-of-forwarders-and-meters.md) | Finer rules of forwarders and meters. |
 
 ## Bugs
 
