@@ -31,3 +31,20 @@ I expected about 3 µs for a label from the page cache. The first build cost the
 
 So a replica that has read 4,096 labels from its archive packs them all into memory, in spare time. Groups of 16 store each EUI and id against the one before, and tags as a number in a table of sets. `BenchmarkLabelIndex` has one shard's share of 27 million: 12.1 bytes a meter with ids in no order, and 0.75 µs a search. That is 330 MB on a node that has every shard. Changes lie in a map beside it. A purge drops the index, so an erased label leaves memory when it leaves the disk.
 
+## What it costs
+
+Each figure is the seconds for a backlog of 300,000 readings. The forwarders ran in turn with those from before this change, which ask for no labels, on the same nodes. Nodes, forwarder and target shared two cores of a busy machine.
+
+| target | 1M meters, with the index | before | 6M meters, with JSON written directly too | before |
+|---|---|---|---|---|
+| PostgreSQL | 6.1, 6.2, 5.8 | 4.6, 5.3, 5.5 | 6.8, 5.9, 5.9 | 5.8, 5.7, 5.3 |
+| Kafka | 3.1, 3.0, 2.9 | 2.7, 2.3, 2.6 | 2.3, 2.6, 2.7 | 2.7, 2.9, 2.7 |
+| MQTT | 6.8, 8.3, 8.2 | 7.3, 8.5, 7.6 | 6.7, 6.2, 6.1 | 7.4, 6.3, 6.0 |
+| HTTP | 10.3, 9.5 | 9.1 | 8.1, 8.2, 7.7 | 8.7, 7.8, 8.5 |
+
+- The index alone took the nodes' extra CPU from about 8 µs a reading to 2 or 3.
+- The JSON marshaller was the largest part of three forwarders' work. Appending directly took Kafka's own CPU from 3.7 s to 2.5, which pays for the labels.
+- PostgreSQL has no such saving, since one backend's inserts set its pace, and its rows are wider. It is 4% slower by the middle runs and 11% by the mean, so it is at the limit of a tenth and not clearly inside it.
+- A forwarder takes 20 to 100 MB more, for the labels of the readings that it has read ahead. That did not grow from 1 to 6 million meters.
+- `meters export` pays for a look-up of each meter: 6 s at 1 million and 38 s at 6 million.
+- Nothing was run at 27 million.
