@@ -1306,9 +1306,11 @@ type VerdictBatch struct {
 	History        uint64   `protobuf:"fixed64,60,opt,name=history,proto3" json:"history,omitempty"`
 	EarlierHistory uint64   `protobuf:"fixed64,61,opt,name=earlier_history,json=earlierHistory,proto3" json:"earlier_history,omitempty"`
 	// With late_clean_copies_only: the shard's readings that these verdicts are of lie before this offset.
-	ReadingsEnd   uint64 `protobuf:"varint,100,opt,name=readings_end,json=readingsEnd,proto3" json:"readings_end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReadingsEnd uint64 `protobuf:"varint,100,opt,name=readings_end,json=readingsEnd,proto3" json:"readings_end,omitempty"`
+	// As in ReadingBatch.
+	KeptFromUnixMs int64 `protobuf:"varint,101,opt,name=kept_from_unix_ms,json=keptFromUnixMs,proto3" json:"kept_from_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VerdictBatch) Reset() {
@@ -1407,6 +1409,13 @@ func (x *VerdictBatch) GetEarlierHistory() uint64 {
 func (x *VerdictBatch) GetReadingsEnd() uint64 {
 	if x != nil {
 		return x.ReadingsEnd
+	}
+	return 0
+}
+
+func (x *VerdictBatch) GetKeptFromUnixMs() int64 {
+	if x != nil {
+		return x.KeptFromUnixMs
 	}
 	return 0
 }
@@ -3059,7 +3068,7 @@ const file_feed_proto_rawDesc = "" +
 	"interval_s\x18\x02 \x01(\rR\tintervalS\"Q\n" +
 	"\tReception\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x06R\astation\x12*\n" +
-	"\x06report\x18\x02 \x01(\v2\x12.reweave.v1.ReportR\x06report\"\xee\x02\n" +
+	"\x06report\x18\x02 \x01(\v2\x12.reweave.v1.ReportR\x06report\"\x99\x03\n" +
 	"\fVerdictBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
 	"\bverdicts\x18\x02 \x03(\v2\x13.reweave.v1.VerdictR\bverdicts\x12\x1f\n" +
@@ -3072,7 +3081,8 @@ const file_feed_proto_rawDesc = "" +
 	"\x0eearlier_cursor\x18\a \x01(\x04H\x00R\rearlierCursor\x88\x01\x01\x12\x18\n" +
 	"\ahistory\x18< \x01(\x06R\ahistory\x12'\n" +
 	"\x0fearlier_history\x18= \x01(\x06R\x0eearlierHistory\x12!\n" +
-	"\freadings_end\x18d \x01(\x04R\vreadingsEndB\x11\n" +
+	"\freadings_end\x18d \x01(\x04R\vreadingsEnd\x12)\n" +
+	"\x11kept_from_unix_ms\x18e \x01(\x03R\x0ekeptFromUnixMsB\x11\n" +
 	"\x0f_earlier_cursor\"\xa0\x04\n" +
 	"\aVerdict\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x18\n" +

@@ -1055,6 +1055,13 @@ func (m *VerdictBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeptFromUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptFromUnixMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.ReadingsEnd != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadingsEnd))
 		i--
@@ -3005,6 +3012,9 @@ func (m *VerdictBatch) SizeVT() (n int) {
 	}
 	if m.ReadingsEnd != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReadingsEnd))
+	}
+	if m.KeptFromUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptFromUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6257,6 +6267,25 @@ func (m *VerdictBatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReadingsEnd |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptFromUnixMs", wireType)
+			}
+			m.KeptFromUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptFromUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -125,8 +125,11 @@ func (c *Client) LoadMeters(ctx context.Context, meters iter.Seq[*api.Meter], pr
 	}
 
 	var request encoded
-	count, sized := 0, false
+	count, sized, checkTags := 0, false, c.tagsCheck(ctx)
 	for m := range meters {
+		if err := checkTags(m); err != nil {
+			return total, cmp.Or(calls.Wait(), err)
+		}
 		// A pending session travels with the current one before it.
 		if count < metersPerCall && len(request) < bytesPerCall || m.Pending && count <= metersPerCall && len(request) < bytesPerCall+1024 {
 			request, count = request.withElement(m), count+1

@@ -41,3 +41,14 @@ func TestALoadGoesOnPastAFullAddress(t *testing.T) {
 		t.Errorf("a call that failed as a whole gave %v", err)
 	}
 }
+
+// A node of release 0.7 drops the field, and says that all went well.
+func TestTagsAreNotSentToAClusterThatMayDropThem(t *testing.T) {
+	c := adminOf(t, &choosy{}, DefaultPatience, "node:1")
+	tagged := &api.Meter{Tags: []*api.Tag{{Name: "wave", Value: "3"}}}
+	_, put := c.PutMeters(deadline(t), tagged)
+	_, set := c.ConfigureMeters(deadline(t), slices.Values([]*api.Meter{tagged}))
+	if status.Code(put) != codes.FailedPrecondition || status.Code(set) != codes.FailedPrecondition {
+		t.Errorf("a put gave %v, and a change of settings %v", put, set)
+	}
+}

@@ -1,16 +1,19 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/levels"
 )
 
 // FindMeters returns the meters that have any of some external ids, without their sessions. Several may have one id.
@@ -67,8 +70,11 @@ func (c *Client) ConfigureMeters(ctx context.Context, meters iter.Seq[*api.Meter
 		})
 	}
 	var request encoded
-	count := 0
+	count, checkTags := 0, c.tagsCheck(ctx)
 	for m := range meters {
+		if err := checkTags(m); err != nil {
+			return total, cmp.Or(calls.Wait(), err)
+		}
 		if count == metersPerCall {
 			if ctx.Err() != nil {
 				break
@@ -82,4 +88,24 @@ func (c *Client) ConfigureMeters(ctx context.Context, meters iter.Seq[*api.Meter
 		send(request)
 	}
 	return total, calls.Wait()
+}
+
+// tagsCheck refuses tags while a node of release 0.7 may take the call, which would drop them and succeed.
+func (c *Client) tagsCheck(ctx context.Context) func(*api.Meter) error {
+	check := sync.OnceValue(func() error {
+		const patience = 2 * time.Second // for a node to hear that the upgrade has just been made final
+		for began := time.Now(); ; sleep(ctx, 200*time.Millisecond) {
+			if t, err := c.Topology(ctx); err != nil || levels.Level(t.Level).Has(levels.MeterTags) {
+				return err
+			} else if time.Since(began) > patience {
+				return refusal{status.New(codes.FailedPrecondition, "tags need the upgrade to be final; see `reweave status`")}
+			}
+		}
+	})
+	return func(m *api.Meter) error {
+		if len(m.Tags) == 0 {
+			return nil
+		}
+		return check()
+	}
 }

@@ -35,5 +35,5 @@ func TestAQuietClusterServesNoHistoryPastItsAge(t *testing.T) {
 	if len(left) != len(fleet) {
 		t.Errorf("%d of the %d unconfirmed readings are left", len(left), len(fleet))
 	}
-	s.refused("report --read-within 2", "the nodes hold all readings only since")
+	s.refused("report --read-within 2", "the nodes hold all readings and reports only since")
 }

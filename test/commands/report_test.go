@@ -93,7 +93,7 @@ func TestReportAndHistoryTellWhatHappened(t *testing.T) {
 	s.run("meters history "+eui+" --since 0s", "0 delivered, 0 lost, 0 failed", "Its last reading was at")
 	s.refused("meters history 0000000000000001", "never been registered")
 
-	if worst := s.run("meters worst --csv"); worst != fmt.Sprintf("dev_eui,lost,rescued,profile,type\n%s,2,1,strong,'=<b>gas\n%016x,1,0,strong,\n", eui, fleet[1].eui) {
+	if worst := s.run("meters worst --csv"); worst != fmt.Sprintf("dev_eui,lost,rescued,profile,type,external_id,tags\n%s,2,1,strong,'=<b>gas,,\n%016x,1,0,strong,,,\n", eui, fleet[1].eui) {
 		t.Errorf("the worst served are\n%s", worst)
 	}
 	if list := s.run("meters export", eui+",26000000,"); strings.Count(list, "\n") != 4 || strings.Contains(list, hex.EncodeToString(m.NwkSKey[:])) {

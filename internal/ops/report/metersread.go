@@ -34,17 +34,17 @@ type Feeds struct {
 	Most uint64
 }
 
-// NotHeldError says that the nodes have deleted some readings of a window.
+// NotHeldError says that the nodes have deleted some readings of a window, or the reports that say which were rescued.
 type NotHeldError struct{ From time.Time }
 
 func (e NotHeldError) Error() string {
-	return fmt.Sprintf("the nodes hold all readings only since %s", e.From.Format("2006-01-02 15:04 MST"))
+	return fmt.Sprintf("the nodes hold all readings and reports only since %s", e.From.Format("2006-01-02 15:04 MST"))
 }
 
 // ErrTooMany says that they hold more than Feeds.Most.
 var ErrTooMany = errors.New("the nodes hold too many readings")
 
-var errUnmarked = errors.New("the cluster tells rescued readings from the other recovered ones once its upgrade is final; see `reweave status`")
+var errNotFinal = errors.New("the nodes say how far back they hold readings once the upgrade is final; see `reweave status`")
 
 // transmission names a reading, and its copies.
 type transmission struct {
@@ -57,7 +57,7 @@ func (f Feeds) MetersRead(ctx context.Context, from, to time.Time, visit func(eu
 	if top, err := f.Cluster.Topology(ctx); err != nil {
 		return err
 	} else if !levels.Level(top.Level).Has(levels.MarkedLateCopies) {
-		return errUnmarked
+		return errNotFinal
 	}
 	var (
 		window  = Window{From: from, To: to}
@@ -96,7 +96,7 @@ func (f Feeds) MetersRead(ctx context.Context, from, to time.Time, visit func(eu
 	}); err != nil {
 		return err
 	}
-	err := f.findLateCopies(ctx, &rebuilt, func(eui uint64) { clean.with(eui, func(isClean map[uint64]bool) { isClean[eui] = true }) })
+	err := f.findLateCopies(ctx, from, &rebuilt, func(eui uint64) { clean.with(eui, func(isClean map[uint64]bool) { isClean[eui] = true }) })
 	for i := range clean {
 		for eui, isClean := range clean[i].values {
 			visit(eui, isClean)
@@ -106,11 +106,13 @@ func (f Feeds) MetersRead(ctx context.Context, from, to time.Time, visit func(eu
 	return err
 }
 
-// findLateCopies names the meters of which a clean copy of a rebuilt reading came after all, whenever that was.
-func (f Feeds) findLateCopies(ctx context.Context, rebuilt *byMeter[[]transmission], found func(eui uint64)) error {
-	meters := map[transmission]uint64{}
+// findLateCopies names the meters of which a clean copy of a rebuilt reading came after all, whenever that was. It does not go by
+// the marks alone, which the verdicts from before an upgrade lack. A consumer can keep readings for longer than any verdict stays.
+func (f Feeds) findLateCopies(ctx context.Context, from time.Time, rebuilt *byMeter[[]transmission], found func(eui uint64)) error {
+	meters, selection := map[transmission]uint64{}, new(api.Selection)
 	for i := range rebuilt {
 		for eui, all := range rebuilt[i].values {
+			selection.DevEuis = append(selection.DevEuis, eui)
 			for _, t := range all {
 				meters[t] = eui
 			}
@@ -118,10 +120,15 @@ func (f Feeds) findLateCopies(ctx context.Context, rebuilt *byMeter[[]transmissi
 	}
 	if len(meters) == 0 {
 		return nil
+	} else if len(selection.DevEuis) > api.MaxMetersRead {
+		selection = nil
 	}
-	return f.Cluster.ReadVerdicts(ctx, client.ReadOptions{ToEnd: true, Concurrent: true, LateCleanCopiesOnly: true}, func(b *api.VerdictBatch) error {
+	return f.Cluster.ReadVerdicts(ctx, client.ReadOptions{ToEnd: true, Concurrent: true, Selection: selection}, func(b *api.VerdictBatch) error {
+		if b.KeptFromUnixMs > from.UnixMilli() {
+			return NotHeldError{time.UnixMilli(b.KeptFromUnixMs).In(from.Location())}
+		}
 		for _, v := range b.Verdicts {
-			if eui, is := meters[transmission{v.Session, v.Fcnt}]; is && v.LateCleanCopy {
+			if eui, is := meters[transmission{v.Session, v.Fcnt}]; is && (v.LateCleanCopy || v.Outcome == api.Outcome_OUTCOME_CLEAN) {
 				found(eui)
 			}
 		}

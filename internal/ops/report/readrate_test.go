@@ -20,11 +20,11 @@ import (
 
 // world is a cluster of three shards, with its feeds in the order in which they were stored.
 type world struct {
-	sessions [3][]*api.ListedSession
-	readings [3][]*api.Reading
-	verdicts [3][]*api.Verdict
-	labels   map[uint64]*api.Labels
-	keptFrom int64
+	sessions                   [3][]*api.ListedSession
+	readings                   [3][]*api.Reading
+	verdicts                   [3][]*api.Verdict
+	labels                     map[uint64]*api.Labels
+	keptFrom, verdictsKeptFrom int64
 }
 
 func (w *world) Topology(context.Context) (*api.Topology, error) {
@@ -55,7 +55,7 @@ func (w *world) ReadReadings(_ context.Context, _ client.ReadOptions, handle fun
 
 func (w *world) ReadVerdicts(_ context.Context, _ client.ReadOptions, handle func(*api.VerdictBatch) error) (err error) {
 	for shard, verdicts := range w.verdicts {
-		err = errors.Join(err, handle(&api.VerdictBatch{Shard: uint32(shard), Verdicts: verdicts}))
+		err = errors.Join(err, handle(&api.VerdictBatch{Shard: uint32(shard), Verdicts: verdicts, KeptFromUnixMs: w.verdictsKeptFrom}))
 	}
 	return err
 }
@@ -113,6 +113,9 @@ func TestTheReadRateIsThatOfANaiveCount(t *testing.T) {
 					heard, cleanCopy := moment.Draw(t, "heard"), oneIn(3, "a clean copy comes late")
 					r := &api.Reading{DevEui: eui, Session: 10*eui + session, Fcnt: fcnt, Fport: new(uint32(2)), TimeUnixMs: heard.UnixMilli(), Recovered: !oneIn(3, "clean")}
 					v := &api.Verdict{DevEui: eui, Session: r.Session, Fcnt: fcnt, LateCleanCopy: r.Recovered && cleanCopy, TimeUnixMs: moment.Draw(t, "copy").UnixMilli()}
+					if v.LateCleanCopy && oneIn(3, "from before the upgrade") {
+						v.LateCleanCopy, v.Outcome = false, api.Outcome_OUTCOME_CLEAN
+					}
 					switch {
 					case erased:
 						r, v = &api.Reading{Erased: true}, &api.Verdict{Erased: true}
@@ -186,7 +189,11 @@ func TestAReadRateSaysWhatRepairIsWorthOrThatReadingsAreGone(t *testing.T) {
 	if _, err := AskReadRate(t.Context(), w, Feeds{Cluster: w, Most: 999}, window); !errors.Is(err, ErrTooMany) {
 		t.Errorf("past its limit, it gave %v", err)
 	}
-	w.keptFrom = window.From.UnixMilli() + 1
+	w.verdictsKeptFrom = window.From.UnixMilli() + 1
+	if _, err := AskReadRate(t.Context(), w, Feeds{Cluster: w}, window); !errors.As(err, new(NotHeldError)) {
+		t.Errorf("with verdicts gone, it gave %v", err)
+	}
+	w.keptFrom, w.verdictsKeptFrom = w.verdictsKeptFrom, 0
 	if _, err := AskReadRate(t.Context(), w, Feeds{Cluster: w}, window); !errors.As(err, new(NotHeldError)) {
 		t.Errorf("with readings gone, it gave %v", err)
 	}

@@ -122,6 +122,12 @@ func parseReading(text []byte) (*api.Reading, error) {
 		PhyPayload:         slices.Concat(make([]byte, header), line.Ciphertext, make([]byte, mic)),
 		Profile:            api.Profile(api.Profile_value["PROFILE_"+strings.ToUpper(line.Profile)]),
 	}
+	// A conformant meter's ciphertext begins with its tag. A line with no profile shows that only by its shorter payload.
+	if line.Profile == "" && fields["payload"] == nil && len(line.Ciphertext) > 0 {
+		return nil, errors.New("the reading has neither a profile nor a payload")
+	} else if line.Profile == "" && len(line.Payload) > 0 && len(line.Ciphertext) == len(line.Payload)+frame.PayloadTagLen {
+		r.Profile = api.Profile_PROFILE_CONFORMANT
+	}
 	if fields["shard"] != nil {
 		r.Shard = &line.Shard
 	}

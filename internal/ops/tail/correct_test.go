@@ -1,11 +1,13 @@
 package tail
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
 )
 
 func TestNoRightReadingIsCorrected(t *testing.T) {
@@ -34,5 +36,18 @@ func TestNoRightReadingIsCorrected(t *testing.T) {
 func TestAKeyIsNoFingerprint(t *testing.T) {
 	if err := new(KeyName).UnmarshalText([]byte("2B7E151628AED2A6ABF7158809CF4F3C")); err == nil || strings.Contains(err.Error(), "2B7E") {
 		t.Errorf("it gave %v", err)
+	}
+}
+
+func TestALineWithNoProfileShowsAConformantMeterByItsLengths(t *testing.T) {
+	const head = `{"dev_eui":"70b3d57ed0000001","dev_addr":"26011f2a","session":"0000000000000abc","fcnt":1,"fport":2,"ciphertext":"`
+	tagged := strings.Repeat("00", frame.PayloadTagLen) + `ab"`
+	for rest, want := range map[string]string{
+		tagged + `,"payload":"cd"}`: "conformant", `ab","payload":"cd"}`: "unspecified", tagged + `,"payload":""}`: "unspecified",
+		tagged + `,"profile":"conformant"}`: "conformant", tagged + `}`: "neither a profile nor a payload",
+	} {
+		if r, err := parseReading([]byte(head + rest)); !strings.Contains(fmt.Sprint(r.GetProfile().Name(), err), want) {
+			t.Errorf("%s gives %v and %v, want %s", rest, r.GetProfile(), err, want)
+		}
 	}
 }

@@ -114,7 +114,7 @@ func (f *follower) sendBatch(out *sharedStream, limit uint64, due bool) (sent bo
 	if f.feed == f.Verdicts {
 		b.rest = &api.VerdictBatch{
 			Shard: uint32(f.number), NextOffset: f.offset, EndOffset: end, Sealed: sealed, Children: children,
-			History: f.historyAt(f.offset), EarlierCursor: earlier, EarlierHistory: earlierHistory, ReadingsEnd: f.readingsEnd(),
+			History: f.historyAt(f.offset), EarlierCursor: earlier, EarlierHistory: earlierHistory, ReadingsEnd: f.readingsEnd(), KeptFromUnixMs: f.keptFrom(),
 		}
 	} else {
 		b.rest = &api.ReadingBatch{
@@ -146,7 +146,7 @@ func (f *follower) keptFrom() (unixMs int64) {
 	if !f.atOldest || f.KeptFrom == nil {
 		return 0
 	}
-	return f.KeptFrom()
+	return f.KeptFrom(f.feed == f.Verdicts)
 }
 
 // fill gives a batch about so many bytes of the next records that lie before limit.

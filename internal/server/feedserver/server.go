@@ -70,7 +70,7 @@ type Replica struct {
 	// Visit has read called with the shard's state, unless it returns false.
 	Visit func(read func(*shard.State)) bool
 	// KeptFrom, if set, is as in api.ReadingBatch.
-	KeptFrom func() (unixMs int64)
+	KeptFrom func(verdicts bool) (unixMs int64)
 	// Carry, if set, takes a rider until stop is called.
 	Carry func(*Rider) (stop func())
 }

@@ -26,4 +26,9 @@ func KeptFrom(s *Shard, f *feed.Feed, timeOf func(record []byte) int64) (unixMs 
 	return cmp.Or(unixMs, s.env.Process.Wall().UnixMilli())
 }
 
-func (s *Shard) readingsKeptFrom() (unixMs int64) { return KeptFrom(s, s.Readings, record.ReadingTime) }
+func (s *Shard) keptFrom(verdicts bool) (unixMs int64) {
+	if verdicts {
+		return KeptFrom(s, s.Verdicts, record.VerdictTime)
+	}
+	return KeptFrom(s, s.Readings, record.ReadingTime)
+}

@@ -224,7 +224,7 @@ func (set *Set) Feeds(number uint32) (*feedserver.Replica, error) {
 	}
 	return &feedserver.Replica{
 		Readings: s.Readings.Numbered(), Verdicts: s.Verdicts.Numbered(), Incomplete: s.mender.readings.lacking, Visit: s.Visit,
-		KeptFrom: s.readingsKeptFrom,
+		KeptFrom: s.keptFrom,
 		Erased:   s.Erased, Children: s.Children, Format: set.env.Format,
 		InTouch: s.mayAnswer, Carry: s.riders.add,
 		Replaced: func() bool {
