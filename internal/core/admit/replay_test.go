@@ -29,6 +29,7 @@ type replaying struct {
 	nodes    [3]Replay
 	words    []Word
 	lines    [3]Lines
+	crowding [3]float64
 }
 
 func unevenFleet(seed uint64, outage time.Duration, timesLive float64) *replaying {
@@ -69,7 +70,7 @@ func (c *replaying) run(most time.Duration, each func()) (took time.Duration) {
 			if c.words != nil {
 				peers = slices.Delete(slices.Clone(c.words), i, i+1)
 			}
-			words = append(words, c.nodes[i].Round(round, 0, c.lines[i], asking[i], peers))
+			words = append(words, c.nodes[i].Round(round, c.crowding[i], c.lines[i], asking[i], peers))
 		}
 		c.words = words
 		each()
@@ -140,5 +141,27 @@ func TestBacklogYieldsWithinSecondsWhenRoomShrinks(t *testing.T) {
 	c.room /= 3
 	if c.run(3*time.Second, func() {}); c.lines[0].Wait > LongestLine {
 		t.Errorf("backlog still waits %v", c.lines[0].Wait)
+	}
+}
+
+// The lines stay short here, since the shards take all that comes. Only one node's live work suffers.
+func TestBacklogYieldsWithinSecondsOnAllNodesWhenOneIsCrowded(t *testing.T) {
+	c := unevenFleet(1, time.Hour, 8)
+	c.run(30*time.Second, func() {})
+	sentInASecond := func() (sent [3]uint64) {
+		before := c.lines
+		c.run(time.Second, func() {})
+		for i := range sent {
+			sent[i] = c.lines[i].Sent - before[i].Sent
+		}
+		return sent
+	}
+	calm := sentInASecond()
+	c.crowding[0] = 2
+	c.run(3*time.Second, func() {})
+	for i, sent := range sentInASecond() {
+		if 3*sent > calm[i] || sent == 0 {
+			t.Errorf("node %d sends %d reports a second, after %d", i, sent, calm[i])
+		}
 	}
 }

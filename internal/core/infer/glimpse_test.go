@@ -21,7 +21,7 @@ func TestAGlimpseMendsMostCopiesAndIsSeldomWrong(t *testing.T) {
 		{frame.Lean, 40, 1, "lost-tail", 0}, {frame.Spread, 12, 2, "mixed", 85}, {frame.Spread, frame.MaxReadingLen, 2, "bytes", 70},
 	} {
 		var g Glimpser
-		r, right, wrong := newRig(t, c.profile, c.readingLen), 0, 0
+		r, right, wrong, unlikely := newRig(t, c.profile, c.readingLen), 0, 0, 0
 		for range tries {
 			sent := r.suffer(r.send(nil), c.model, c.copies)
 			m := r.match(sent)
@@ -36,10 +36,19 @@ func TestAGlimpseMendsMostCopiesAndIsSeldomWrong(t *testing.T) {
 				t.Fatalf("%+v: %x is not a frame of the sender's", c, got.Frame)
 			case got.Likely:
 				wrong++
+			default:
+				unlikely++
 			}
 		}
 		if 100*right < c.leastPercent*tries || 100*wrong > tries {
 			t.Errorf("%+v: %d were right and %d wrong yet likely, of %d", c, right, wrong, tries)
+		}
+		mostPercent := 6 // each costs a trial of the risk budget
+		if c.model == "lost-tail" {
+			mostPercent = 50
+		}
+		if 100*unlikely > mostPercent*tries {
+			t.Errorf("%+v: %d were wrong and unlikely, of %d", c, unlikely, tries)
 		}
 	}
 }

@@ -104,15 +104,20 @@ func TestALateCleanCopyTakesBackAnyRescue(t *testing.T) {
 
 // A ledger has 128 counters. A copy from before those takes nothing back, and the figures say how far off they may then be.
 func TestACleanCopyTakesBackItsRescueOrIsCountedAsUnchecked(t *testing.T) {
-	for countersLate, wantUnchecked := range map[uint32]uint64{127: 0, 200: 1} {
+	for _, c := range []struct {
+		countersLate uint32
+		movesOn      bool // a further reading makes the last rescue leave the row, which moves the ledger on
+		unchecked    uint64
+	}{{127, false, 0}, {200, false, 0}, {200, true, 1}} {
+		countersLate, wantUnchecked := c.countersLate, c.unchecked
 		for _, between := range []string{"nothing", "an election", "a split", "a damaged copy"} {
 			r := (&rig{t: t, ample: true}).start()
 			fleet := r.putFleet(1 + pastTheNotes) // the others push the first one's note out of the ring
 			for _, m := range fleet {
 				r.rebuild(m, 0, 1, 100)
 			}
-			if r.rebuild(fleet[0], countersLate, 1, 100); wantUnchecked > 0 {
-				r.bring(fleet[0], countersLate+8, 1, 100) // so that this rescue leaves the row, and moves the ledger on
+			if r.rebuild(fleet[0], countersLate, 1, 100); c.movesOn {
+				r.bring(fleet[0], countersLate+8, 1, 100)
 			}
 			r.wait(timing.Hold)
 			rescued, shards, own := tallyOf(r).Rescued-1, []*rig{r}, r
@@ -123,7 +128,7 @@ func TestACleanCopyTakesBackItsRescueOrIsCountedAsUnchecked(t *testing.T) {
 				children, childOf := r.halve()
 				shards, own = append(children, r), childOf(fleet[0])
 			case "a damaged copy":
-				if r.elect(); wantUnchecked == 0 { // repair reaches no further back
+				if r.elect(); countersLate < 128 { // repair reaches no further back
 					r.rebuild(fleet[0], 0, 3, 100)
 				}
 			}
