@@ -18,7 +18,7 @@ All runs here were made on four shared cores of a machine whose load was 50 to 1
 
 The signal is the longest of live work's waits: for a core, for the search, in the reports' queue, and for the disk and links beyond their best of the last 20 s. Without that last part, a disk that is slow by nature would leave 5% for good.
 
-Three spacings stay, since they are no paces. The scrub reads a fixed amount a second, or it would read for ever. A failed remake of a feed waits three times as long as it took. And where keys come all day, their passes are gathered so that they take a tenth of the time, after a first half minute that is free.
+Four spacings stay, since they are no paces. The scrub reads a fixed amount a second, or it would read for ever. A failed remake of a feed waits three times as long as it took. Rounds of second passes that keep failing slow to a tenth of the time: I first capped that pause at 8 s, and a review saw that an absent replica would then have one page searched all day. And where keys come all day, their passes are gathered so that they take a tenth of the time, after a first half minute that is free.
 Packing as a feed is written still follows the cores' use, because putting it off costs a second write. Only the catching up draws on the budget.
 
 ## Second passes
@@ -61,6 +61,18 @@ A stream now also counts as behind once it has not been near the end for 10 s. A
 The later rows had less load, so they do not show the last change's gain by itself.
 
 A pack is shared from its second reader on, and is known by its header's checksums. So nothing needs to be told when one is mended or redacted, and a lone reader makes no garbage.
+
+## The index of senders
+
+Each core now asks the next replica for 1,024 traces, with no rest. That showed a second fault: after a start, the first refill went into an index that was sized for nobody, since the senders were counted only after the fit, and so it was done twice.
+
+| one node of three is restarted on four cores, with 3M meters | the refill, s | from the start of the process, s |
+|---|---|---|
+| 0.7 | 8.8, 8.8 | 12.3, 11.3 |
+| On all cores | 1.6 | 4.4 |
+| And counted first | 1.2, 0.6 | 3.9, 3.3 |
+
+The first 2.7 s are the start and the first fit, which do not grow with the fleet as the refill does.
 
 ## The guard on memory
 

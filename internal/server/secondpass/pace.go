@@ -77,3 +77,19 @@ func (t *thrift) spend(now, worked, longestWait time.Duration) {
 }
 
 func (t *thrift) allows(now time.Duration) bool { return t.dueAt <= now+thriftSaves }
+
+// failures spaces the rounds that fail. The cause, such as an election, is usually over by the next. One that lasts, such as
+// an absent replica, would have the same reports searched again and again, so those rounds soon take only a tenth of the time.
+type failures struct{ factor time.Duration } // for the next
+
+// after returns the pause that follows a round.
+func (f *failures) after(err error, worked time.Duration) time.Duration {
+	const longest = 5 * time.Minute
+	if err == nil {
+		f.factor = 0
+		return lookEvery
+	}
+	pause := lookEvery + min(f.factor*max(worked, lookEvery), longest)
+	f.factor = min(2*f.factor+1, thriftParts)
+	return pause
+}

@@ -35,3 +35,15 @@ func TestKeysThatComeAllDayTakeATenthOfItAndABurstDoesNotWait(t *testing.T) {
 		t.Errorf("they took %.3f of the day", share)
 	}
 }
+
+func TestAWorkerPausesOnlyIfItsRoundsKeepFailing(t *testing.T) {
+	var failures failures
+	for i, c := range []struct {
+		err   error
+		wantS time.Duration
+	}{{errHeld, 0}, {errHeld, 20}, {errHeld, 60}, {errHeld, 140}, {errHeld, 200}, {errHeld, 200}, {nil, 0}, {errRefused, 0}, {nil, 0}} {
+		if got := failures.after(c.err, 20*time.Second) - lookEvery; got != c.wantS*time.Second {
+			t.Errorf("after round %d it pauses for %v, and not %v", i, got, c.wantS*time.Second)
+		}
+	}
+}

@@ -42,9 +42,10 @@ var (
 // round is one of a Worker's.
 type round struct {
 	*Worker
-	owed  []*owed
-	began time.Duration
-	ledBy map[int]uint32 // by group, as of the last survey
+	owed   []*owed
+	began  time.Duration
+	worked time.Duration  // in begin
+	ledBy  map[int]uint32 // by group, as of the last survey
 
 	// Once begin has returned, read says that it has not failed. Once ended is closed, err is final.
 	read  bool

@@ -68,8 +68,8 @@ type Worker struct {
 
 const (
 	lookEvery = 500 * time.Millisecond
-	// Up to mostRounds are under way. After one that has failed the next waits for lookEvery, and twice as long each time, up to longestRetry.
-	mostRounds, longestRetry = 3, 8 * time.Second
+	// Up to mostRounds are under way.
+	mostRounds = 3
 )
 
 // New returns one, whose Run and MeasureReach its caller must start.
@@ -80,15 +80,14 @@ func (w *Worker) Run(ctx context.Context) {
 	settling := loop.NewGroup(w.Process)
 	defer settling.Wait() //nolint:errcheck // each round keeps its own error
 	var open []*round     // oldest first
-	for pause, retry := lookEvery, lookEvery; loop.Sleep(ctx, w.Process, pause); {
+	var failures failures
+	for pause := lookEvery; loop.Sleep(ctx, w.Process, pause); {
 		pause = lookEvery
 		for len(open) > 0 && loop.Try(open[0].ended) {
 			if err := open[0].err; err != nil {
 				w.Logger.Debug("a second pass waits", "error", err)
-				pause, retry = retry, min(2*retry, longestRetry)
-			} else {
-				retry = lookEvery
 			}
+			pause = failures.after(open[0].err, open[0].worked)
 			open = open[1:]
 		}
 		if pause > lookEvery || len(open) == mostRounds {
@@ -100,7 +99,8 @@ func (w *Worker) Run(ctx context.Context) {
 		}
 		spent := w.Spare.Spent(admit.SecondPass)
 		r.err = r.begin(ctx)
-		w.payFor(r, w.Spare.Spent(admit.SecondPass)-spent)
+		r.worked = w.Spare.Spent(admit.SecondPass) - spent
+		w.payFor(r)
 		w.Logger.Debug("a round of second passes", "passes", len(r.owed), "reports", r.seeds, "groups", len(r.groups), "took", w.Process.Now()-r.began)
 		if r.err == nil && slices.ContainsFunc(r.owed, (*owed).hasMore) {
 			pause = 0
@@ -130,14 +130,14 @@ func (w *Worker) goOn(ready []*owed, open []*round) []*owed {
 }
 
 // payFor charges a round's work to the keys that it served.
-func (w *Worker) payFor(r *round, worked time.Duration) {
+func (w *Worker) payFor(r *round) {
 	has := func(cause passes.Cause) bool {
 		return slices.ContainsFunc(r.owed, func(o *owed) bool { return o.Cause == cause })
 	}
 	if has(passes.Sweep) {
-		w.sweeps.spend(w.Process.Now(), worked, longestForSweeps)
+		w.sweeps.spend(w.Process.Now(), r.worked, longestForSweeps)
 	} else if has(passes.NewKeys) {
-		w.keys.spend(w.Process.Now(), worked, longestForKeys)
+		w.keys.spend(w.Process.Now(), r.worked, longestForKeys)
 	}
 }
 
