@@ -5,7 +5,7 @@ A model that wrote none of them checked the changes to [CI](../ci-time.md) and [
 ## What still runs
 
 Of the 2,712 test functions at 0dcef1fb, one name is gone. `TestDraftsOfTheSecondLevelOpen` was an expected failure, and two ordinary tests of the migration replace it.
-`.ci/run` was run with stand-ins for `go` and the other programs, which logged their arguments. All 159 packages run at full size without the race detector, and all run with it, at the sizes in [testing.md](../../docs/testing.md#the-race-detector).
+`.ci/run` was run with stand-ins for `go` and the other programs, which logged their arguments. All 159 packages run at full size without the race detector, and all run with it, at the sizes in [testing.md](../../test/README.md#the-race-detector).
 
 ## Deliberate failures
 
