@@ -1,0 +1,77 @@
+# Doing less for a damaged copy
+
+## Problem
+
+The leader's checks and the searches took 25% of the main job's CPU, and 41% of an overloaded storm's. The aim was half of that, with no case of recovery losing over 0.1 point.
+The decoder was the largest item, and its profile by function is flat. So I logged every call of it in `sim score`, with the true frame beside it.
+
+| a storm of 100,000 water readings | searches | ms | gave the frame | had a clean copy on its way |
+|---|---|---|---|---|
+| Quick, after a glimpse had failed | 9,822 | 448 | 8,314 | 4,497 |
+| The start of Full, after 80 ms | 480 | 110 | 78 | 145 |
+| Full | 470 | 554 | 170 | 102 |
+
+Drawn bit by bit, nine in ten of the failed glimpses had the same cause. They spent their equations on a counter's low bits, which history guesses fairly well, and had none left for the tag's.
+
+## A glimpse in two tries
+
+The first try takes the soft bits around each burst from a table, in no order. The second runs the forward-backward algorithm in integers, weighs each bit by how often the guess has it wrong, and solves once with single spares.
+
+| lone copies mended, % | before | first try alone | second alone | both |
+|---|---|---|---|---|
+| Water, `bytes` | 84.6 | 74.5 | 93.7 | 94.8 |
+| Households, `bytes` | 82.9 | 72.8 | 94.1 | 95.8 |
+| Households, demodulated `storm` | 69.4 | 56.2 | 80.0 | 87.2 |
+| Households, demodulated `day` | 47.7 | 38.8 | 62.5 | 69.3 |
+| Gas, `lean`, `symbols` | 50.6 | 30.1 | 52.2 | 60.0 |
+| µs for the first row, with cold data | 3.2 | 1.4 | 5.5 | 3.0 |
+
+I had meant the second to replace the old glimpse, but it costs too much for the easy three quarters. Its column is from before the constants were settled, which gave it a point more.
+A glimpse may now give an unlikely frame, which costs one tag trial. That is wrong for 2% of copies in a storm, and for 24% under collisions. Failed trials fell all the same.
+
+## What each change gains
+
+The figures are percentage points of all the nodes' CPU, read from the stacks that each change touches. Three nodes and the player shared four cores of a machine that was very busy, so trust the larger ones only.
+
+| change | gain |
+|---|---|
+| The glimpse, and no long search for surprises in a copy with few equations to spare | The decoder fell from about 8 to 5.9. The second part is a third of Full's time in the log above |
+| A copy that is like no meter is looked up by its leader, and its sender's leader mends it | The pool, its senders and its candidates fell from 4.6 to 1.7, and the leaders took on 1.2. The pool's own lobby is gone |
+| A candidate that history foresaw is tried with that session first | With eight meters an address, candidates fell from 3.0 to 0.6, partly through the row above |
+| An early search has a price of 600 µs a find | In a storm one in five succeeds, so they stop. With alarms two in three do |
+| A crowd's far counters have a price | With 25% noise at eight meters an address they took 14. That case was not profiled again |
+| A walk along recent frames keeps to one meter past 9 to 12 s | From 3.2 to 1.7 in a crowd. A narrowed crowd sends far more often at each address than a real one, so this gains less in service |
+| No second guess in a glimpse, no glimpse repeated in the pool, 160 lessons a second for 400 | About 0.3, 0.5 and 0.2 |
+| The sift takes first the meters that the station may hear | Not measured alone |
+| Look-ups only in the styles of frame that have been delivered | A `full` fleet's copy is read in one layout, in place of two or four. Not measured alone |
+| In an overload, a referral's answer gets 1.3 s | The searchers fell from 20 to 12. With 400 ms, a third of their time went to copies whose answers were on their way |
+| In an overload, glimpses wait for siblings | They fell from 7.1 to 3.8 |
+| The trellis weighs a node's 16 values with vector instructions | A fifth of building the graph, or 9% of a `plain` search, with the same candidates |
+
+RESULTS
+
+## Recovery
+
+Fifteen logs of 6,000 to 13,000 lost readings cover leaks, alarms, rewrites, FOpts, crowds, noise, the demodulator's damage and three profiles. I chose the constants on one seed, and checked on a second.
+RECOVERY
+
+## What went wrong
+
+- **The shorter walk called a clean `plain` frame recovered.** It missed the old finding, and the test for misheard frames then found it. The simulation caught that within half an hour. Plain frames now get the whole walk.
+- **The price on far counters lost 9 readings of 13,000** in a crowd. I take them for meters that had missed two readings, so every copy now gets three counters.
+- **A wrong glimpse hid what two copies show blind,** once in a hundred such cases. The Full search now makes the blind Quick one that was cut short.
+
+## Not built
+
+| idea | why not |
+|---|---|
+| A price on the search for surprises | It takes 70% of Full's time in an ordinary storm, for 0.03 to 0.08 points. At 50 ms a find that pays. A lower price would cost a rare alarm two points, and no score in which every reading has one would show it |
+| An operation that judges a copy with its frame, and never holds it | I reckon 0.4 to 0.8 points, for a new format and a change to the order of holds and erasures |
+| Holding back Quick for a pulse | A third would prove needless, but its readings lie at delivery's 99th percentile |
+| Look-ups whose cost does not grow with the nodes | Spreading the deliveries by their bands would spare the broadcast for copies with a sibling. The others would wait 400 ms for that to show, and the inserts cost more below about 16 nodes |
+| Vector code for the decoder | No line has over 7% of it. Narrower divisions and wider counters gave a tenth or less |
+
+## What stands in the way
+
+Full searches are about half of what the searchers still take. Two in three fail, and each of their rounds finds a reading for 2 to 7 ms, so cutting them trades recovery.
+The leader's part is a few cache misses for each report, at a dozen places of which none has over 0.6 points. Blind repair of random payloads is as it was.
