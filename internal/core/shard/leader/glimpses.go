@@ -104,7 +104,6 @@ func (g *glimpses) warm(addrs []frame.NwkAddr) {
 		for r := range g.shard.Sessions.FindNwkAddr(addr) {
 			g.ahead.AddBytes(g.shard.Sessions.At(r))
 			g.shard.Traces.Prefetch(&g.ahead, r)
-			g.warmed += g.warmHome(r)
 		}
 	}
 	g.ahead.Read()
@@ -160,7 +159,7 @@ func (g *glimpses) rebuildAt(addr frame.NwkAddr, reports []record.Report, noise 
 	only, alone := g.onlyMeterAt(addr)
 	rows := []table.Row{only}
 	if !alone || noise {
-		_, rows = g.sieve.sift(addr, newest.Station(), scope, g.frames...)
+		_, rows = g.sieve.sift(addr, scope, g.frames...)
 	}
 	g.senders = g.senders[:0]
 	for _, r := range rows {

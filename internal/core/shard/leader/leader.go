@@ -158,7 +158,7 @@ func New(shard View, log *entry.Reader, appliedAt, now time.Duration, settings S
 		log: log.NewWriter(cmp.Or(limits.EntryBytes, entry.UsualBytes)), room: admit.NewWindow(now, timing.Hold), recent: newRecent(settings.RecentBytes),
 		troubled: newTroubled(shard.Clock, shard.standingOf),
 	}
-	t.sieve = sieve{View: &t.shard, settings: &t.Settings, isFar: t.isFar}
+	t.sieve = sieve{View: &t.shard, settings: &t.Settings}
 	l := &Leader{term: t, sweeps: sweeps{term: t, at: now + t.skew}}
 	l.keeper.resume(t, now)
 	l.checks = checks{term: t, keeper: &l.keeper, glimpses: &l.glimpses}

@@ -129,7 +129,7 @@ func (s *searches) isStranger(c *SearchRequest) bool {
 	if s.LookUp == nil || !s.layoutOf(c.Report).HasChecks() {
 		return false
 	}
-	best, _ := s.sieve.sift(c.addr, c.Report.Station(), s.scopeOf(c.Report, false), c.Report.Frame())
+	best, _ := s.sieve.sift(c.addr, s.scopeOf(c.Report, false), c.Report.Frame())
 	return best == unlike
 }
 
@@ -140,7 +140,7 @@ func (s *searches) isFaint(c *SearchRequest, pace Pace) bool {
 			return false
 		}
 	}
-	best, _ := s.sieve.sift(c.addr, c.Report.Station(), s.scopeOf(c.Report, false), c.Report.Frame())
+	best, _ := s.sieve.sift(c.addr, s.scopeOf(c.Report, false), c.Report.Frame())
 	return best == unlike || best == untold && pace.Choosy
 }
 

@@ -46,7 +46,7 @@ func (s *searches) sendersAt(addr frame.NwkAddr, r record.Report, scope scope, f
 		return nil
 	}
 	if _, alone := s.onlyMeterAt(addr); !alone {
-		if best, rows := s.sieve.sift(addr, r.Station(), scope, r.Frame()); best == certainlyLike {
+		if best, rows := s.sieve.sift(addr, scope, r.Frame()); best == certainlyLike {
 			senders = s.appendSender(senders, rows[0], size, scope, foreign)
 		}
 	}

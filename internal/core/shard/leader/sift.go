@@ -3,7 +3,6 @@ package leader
 import (
 	"math"
 	"math/bits"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -43,27 +42,26 @@ const (
 type sieve struct {
 	*View
 	settings *Settings
-	isFar    func(_ table.Row, station uint64) bool
 	frames   [][]byte
 	layout   *frame.Layout // of the ciphers
 	ciphers  [repair.MaxCopies][]byte
 	// likeBits and certainBits are the most that may differ from a reading.
 	likeBits, certainBits int
 	kind                  history.Kind // the last that was found predictable
-	rows, passed          []table.Row
+	passed                []table.Row
 	// strangers has the hashes of some copies that every meter was unlike, since the search asks again right after the glimpse.
 	strangers [1 << 10]uint64
 }
 
 // sift returns the best resemblance of any meter at an address to some copies. It also returns the meter
 // that is certainly like them, or else all that are like them, in a slice that is valid until the next call.
-func (s *sieve) sift(addr frame.NwkAddr, station uint64, scope scope, frames ...[]byte) (best resemblance, rows []table.Row) {
+func (s *sieve) sift(addr frame.NwkAddr, scope scope, frames ...[]byte) (best resemblance, rows []table.Row) {
 	if hash := xxhash.Sum64(frames[0]); len(frames) == 1 && *s.stranger(hash) == hash {
 		return unlike, nil
 	}
 	s.frames, s.layout, s.kind, s.passed = append(s.frames[:0], frames...), nil, history.Kind{}, s.passed[:0]
 	defer clear(s.frames)
-	for _, r := range s.nearestFirst(addr, station) {
+	for r := range s.Sessions.FindNwkAddr(addr) {
 		one := s.resemblanceOf(r, scope)
 		if best = max(best, one); one == certainlyLike {
 			return best, append(s.passed[:0], r)
@@ -76,18 +74,6 @@ func (s *sieve) sift(addr frame.NwkAddr, station uint64, scope scope, frames ...
 		*s.stranger(hash) = hash
 	}
 	return best, s.passed
-}
-
-// nearestFirst lists the meters at an address, and first those that a station may hear. That is as a rule just one, however crowded the address.
-func (s *sieve) nearestFirst(addr frame.NwkAddr, station uint64) []table.Row {
-	s.rows = slices.AppendSeq(s.rows[:0], s.Sessions.FindNwkAddr(addr))
-	for i, near := 0, 0; i < len(s.rows) && len(s.rows) > 1; i++ {
-		if !s.isFar(s.rows[i], station) {
-			s.rows[near], s.rows[i] = s.rows[i], s.rows[near]
-			near++
-		}
-	}
-	return s.rows
 }
 
 func (s *sieve) stranger(hash uint64) *uint64 { return &s.strangers[hash%uint64(len(s.strangers))] }
