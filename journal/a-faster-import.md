@@ -39,8 +39,11 @@ Tables are not sized once from a count that the caller gives. What that could st
 
 The nodes were idle for 26% of an import, both before and after the changes above. My first guess was that too few calls were in flight, since each waits for the slowest shard. With 13M meters, 12, 24 and 48 calls left them idle for 27%, 26% and 32%. Neither a pulse of 5 ms nor a disk in memory changed much.
 
-A log of each call's start showed the cause. A change of leader voids every ticket in flight, and each repeat then [ran alone](registry.md#calls-that-come-late), with all other calls held back. So one change cost as many half-idle turns as there were calls, and more calls made it worse. A new cluster moves its leaders just as such an import begins.
+A log of each call's start showed one cause. A change of leader voids every ticket in flight, and each repeat then [ran alone](registry.md#calls-that-come-late), with all other calls held back. So one change cost as many half-idle turns as there were calls, and more calls made it worse. A new cluster moves its leaders just as such an import begins.
 A call now runs alone only from its fourth repeat. On three single cores, the idle share fell from 24% to 14%, of which the loader itself takes about 4.
+
+**That was not the cause at full size.** With 27M meters on nodes of 4 cores, they are still idle for 26%, and I did not find why. The runs with more calls were spoilt by the lone repeats, and so should be made again.
+My next guess is that one shard's pause for its index or for packing holds up all twelve calls, which are only 0.25 s of work. Without that quarter, the import would take 0.36 of 0.7's time.
 
 ## The bytes
 
@@ -74,7 +77,23 @@ The leader remembered each changed meter in a map, at a cache miss each. It now 
 - **`backup`** compresses on up to four cores. It still copies one shard at a time, since a restore relies on their order to mend puts that the backup tore.
 - **Backups and snapshots** draw on [the node's spare time](../internal/sparetime) as they are sent. A snapshot does not wait if its group has no majority without the receiver, since live reports then wait for it. The receiver is held back only by the sender.
 
-OPS
+`IMPORT_FLAGS='--operate --ids' benchmarks/run.sh import` times them, in seconds. Every meter had an external id and no reading. At 1M, three nodes and the command shared 3 cores of a busy machine: 0.7 had one run, and the new code three, the last of which followed a small saving in the export.
+At 27M the nodes had 4 cores each of an idle machine, in one run. The figures of 0.7 there are [older ones](tools-at-27-million.md), of a busier machine, and so are no fair comparison.
+
+| | 1M: 0.7 | 1M: now | 27M: 0.7 | 27M: now | its limit at 27M |
+|---|---|---|---|---|---|
+| `meters import` | 18.3 | 10.3 to 12.4 | 254, in 2.7 GB | 105, in 1.7 GB | 4 |
+| `meters export` | 2.1 | 3.1 to 4.1 | 50 | 43 | 3 |
+| `backup` | 2.8 | 2.2 to 2.5 | 62 | 20 | 2 |
+| `restore` | 4.7 | 3.5 to 3.7 | 66 | Cut off by the run's time limit | 2 |
+| A rebuild | 2.0 | 4.0 to 5.6 | 23 | Not run | 2 |
+
+The limits are rough, and take [the measured machine](where-the-time-goes.md#release-08): 1.05 ns for a byte over a link, and 3 GB/s to the disk. An import reads 2.9 GB of text, and writes 5 GB. An export sends about as much text through one process. A meter with its id has 60 bytes that no compression removes, which a backup and a rebuild move once, and a restore writes three times.
+
+Two of them got slower at 1M. **An export** now asks for each page's labels apart, and the nodes read those from the archive until they have indexed them: 6 s of their CPU in place of 2.3. At 27M the nodes took 228 s, which makes it the next gap to mend after the import's ids.
+**A rebuild** just after a small import replays the log, which is now short enough to be kept whole. That takes 4 µs a meter, about three times a snapshot's cost. A node keeps about 0.6 GB of log, so this ends at a few million meters.
+
+Ids still triple the nodes' CPU in an import, to 28 µs a meter. Each is three records of the cold archive, and adds three rounds.
 
 ## Left
 

@@ -1,5 +1,32 @@
 # Where the main job's time goes
 
+## An import
+
+    go run ./experiments/timetable benchmarks/run.sh import
+
+Release 0.7 and c6b49f79 imported 27M meters in turn, three times each, into three nodes with 4 cores each of one idle 32-core AMD EPYC virtual machine. The shares are those of each one's middle run. [The changes](a-faster-import.md) have a file of their own.
+
+| | release 0.7 | c6b49f79 |
+|---|---|---|
+| It took, s | 61.8, 55.3, 57.2 | 29.2, 27.6, 27.7 |
+| [The limit](#the-limits), s: 0.7 µs a meter on 12 cores | 1.6 | 1.6 |
+| Times the limit | 36 | 17 |
+| Half, 90% and all of the replicas had finished, s | 57.1, 57.1, 57.1 | 27.5, 27.5, 27.5 |
+| The nodes' CPU for a meter, µs | 20.2, 18.6, 19.2 | 9.6, 9.1, 9.1 |
+| Computing, % of the nodes' cores | 55 | 58 |
+| Allocating, collecting and page faults, % | 14 | 10 |
+| Sending and receiving, % | 3 | 4 |
+| In the file system and Go's scheduler, % | 3 | 2 |
+| Idle, %, and of that while the disk worked for them | 25, 2 | 26, 1 |
+| The busiest packages, % | `table` 16, `sessions` 8, `registry` 7 | `table` 19, `control` 7, `sessions` 5, `registry` 5 |
+| Bytes written to the device for a meter, on all replicas | 1,005, 990, 980 | 360, 357, 356 |
+| Sent, GB | 11.5 | 6.4 |
+| A node's most memory, GB | 4.5 | 4.8 to 4.9 |
+
+That is 0.48 of 0.7's time, where 0.4 was the goal. There is no tail, since every call has meters of all shards. In the 5 s after it, the new nodes use a fifth of their cores, mostly to shrink their indexes.
+
+Two things stand in the way. The cores are idle for a quarter of the time, and [I did not find what they wait for](a-faster-import.md#the-idle-quarter). And each replica takes about 1.3 µs to apply a meter, and 0.4 to checkpoint it, in which no one step has over a fifth.
+
 ## Release 0.8
 
 This is **one run** of the main job at full size, on 3c57c588 with seed 95101: 27 million meters, 1,800 stations, and 30,000 packets a second in a storm, with a node killed.
