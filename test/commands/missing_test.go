@@ -72,7 +72,7 @@ func TestEveryReadingThatASilentMeterOwesIsCounted(t *testing.T) {
 	s.run("report", "78.00% of 4,000 came", "880 missing")
 	s.run("report --csv", ",880,0.78000,0.78000,0,0,0,\n")
 	s.run("report --html", "880 missing")
-	s.run("stations list --csv", ",880,55\n")
+	s.run("stations list --csv", ",880,55,")
 	await.Until(s, "status and the metrics", func() bool {
 		said, missing := s.status(), 0
 		for _, n := range s.Nodes() {
@@ -84,7 +84,7 @@ func TestEveryReadingThatASilentMeterOwesIsCounted(t *testing.T) {
 		return missing == 880 && strings.Contains(said, "880 missing") && strings.Contains(said, "55 of the 200 meters with an interval")
 	})
 	silent := s.run("meters export --silent")
-	if strings.Count(silent, "\n") != 1+stopped || strings.Count(silent, ","+dead+",16,1\n") != stopped {
+	if strings.Count(silent, "\n") != 1+stopped || strings.Count(silent, ","+dead+",16,1,,\n") != stopped {
 		t.Errorf("the silent meters are\n%s", silent)
 	}
 

@@ -52,10 +52,21 @@ func (s *site) send(from, to uint32, sessions ...session) {
 func (s *site) allReadings(count int) (lines []string) {
 	await.Until(s, fmt.Sprint(count, " readings"), func() bool {
 		out, err := exec.CommandContext(s.ctx, clustertest.Binary(s), "tail", "--no-follow", "--credential", s.path("consumer.pem")).Output()
-		lines = slices.Sorted(strings.Lines(string(out)))
+		lines = nil
+		for line := range strings.Lines(string(out)) {
+			lines = append(lines, withoutOwnID(line))
+		}
+		slices.Sort(lines)
 		return err == nil && len(lines) >= count
 	})
 	return lines
+}
+
+// withoutOwnID takes out what a line has gained since it was frozen, if that is the id which its meter was given.
+func withoutOwnID(line string) string {
+	_, rest, _ := strings.Cut(line, `"dev_addr":"`)
+	addr, _, _ := strings.Cut(rest, `"`)
+	return strings.Replace(line, `,"external_id":"Zähler `+addr+`"`, "", 1)
 }
 
 // wantStoredReadings requires tail to print the lines that it printed before the cluster was frozen.
