@@ -12,6 +12,8 @@ mkdir -p "$work"/{earlier,this,logs-earlier,logs-this}
 git -C "$root" archive "$commit" | tar -x -C "$work/earlier"
 git -C "$root" ls-files -z --cached --others --exclude-standard | tar -c -C "$root" --null --ignore-failed-read -T - 2>/dev/null | tar -x -C "$work/this"
 cp "$root/$shard/replay_test.go" "$work/earlier/$shard/replay_test.go"
+# These tests hand a shard commands that a node sends only once the upgrade is final: version 3, conformant, and packed lists.
+seventh='ToVersion3AndBack|ACorrectedConformantReading|CheckpointsOfAnImport'
 
 for tree in earlier this; do
   cd "$work/$tree/$shard"
@@ -21,7 +23,7 @@ for tree in earlier this; do
   # No shard passes level 6, and no limit is shrunk. Tests that need either then fail, which does no harm unless one panics.
   sed -i 's/levels\.Newest/levels.Sixth/; /SetLimits(/d' rig_test.go replicas_test.go
   go test -c -o "$work/$tree.test"
-  LOGS=$work/logs-$tree "$work/$tree.test" -test.skip 'LogsOfEarlier|RaisedToThe|Fuzz|SecondPassStillExpects' -medleys "$medleys" >"$work/$tree.out" 2>&1 || true
+  LOGS=$work/logs-$tree "$work/$tree.test" -test.skip "LogsOfEarlier|RaisedToThe|Fuzz|SecondPassStillExpects|$seventh" -medleys "$medleys" >"$work/$tree.out" 2>&1 || true
 done
 
 for tree in earlier this; do

@@ -16,6 +16,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/store/archive"
 	"fernmoor.example/reweave/internal/store/tablefile"
 	"fernmoor.example/reweave/internal/store/vfs"
@@ -64,6 +65,12 @@ func replay(t *testing.T, start, log []byte) (lines []string) {
 	s, tables := fresh()
 	if start != nil {
 		must(s.Read(bytes.NewReader(start)))
+	}
+	// A shard that begins again forks first. In release 0.7 it has no level until its next entry, so it is compared only from there.
+	for start == nil && len(log) > 4 && log[4] == entry.Fork(0)[0] {
+		size := 4 + binary.LittleEndian.Uint32(log)
+		must(s.Follow(log[4:size]))
+		log = log[size:]
 	}
 	for n := 1; len(log) > 0; n++ {
 		for range 1 + n/300*n/300 { // a long log is looked at less and less often
