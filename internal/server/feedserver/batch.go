@@ -82,6 +82,7 @@ func (f *follower) sendBatch(out *sharedStream, limit uint64, due bool) (sent bo
 	}
 	b := batches.Get().(*batch)
 	defer batches.Put(b)
+	erasures := f.erasures()
 	waitedOut, err := f.fillInTurn(out.Context(), b, size, limit)
 	if err != nil {
 		return false, err
@@ -89,12 +90,16 @@ func (f *follower) sendBatch(out *sharedStream, limit uint64, due bool) (sent bo
 	if len(b.records) == 0 && !due && !waitedOut && !jumped {
 		return false, nil
 	}
+	filledAt := f.server.now()
 	types, err := f.takeTypes()
 	if err != nil {
 		return false, err
 	}
 	if err := f.addLabels(out.Context(), b); err != nil {
 		return false, err
+	}
+	if f.server.now()-filledAt >= staleAfter && f.erasures() != erasures {
+		return false, errErasedMeanwhile
 	}
 	children := f.children()
 	end, sealed := f.feed.End(), children != nil

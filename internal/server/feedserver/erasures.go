@@ -1,6 +1,8 @@
 package feedserver
 
 import (
+	"time"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -8,6 +10,12 @@ import (
 )
 
 var noErasures erased.List
+
+// A batch can wait seconds for a peer's types or labels, and an erasure may have returned meanwhile. Its reader
+// then asks again. A batch that has waited less than staleAfter is no older than one that is on its way.
+const staleAfter = 100 * time.Millisecond
+
+var errErasedMeanwhile = status.Error(codes.Unavailable, "a meter was erased while a batch waited for another node")
 
 func (f *follower) erasures() *erased.List {
 	if f.Erased == nil {
