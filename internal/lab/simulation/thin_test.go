@@ -77,14 +77,23 @@ func TestVerdictsOutlastARestartOverBusyThinLinks(t *testing.T) {
 	}
 }
 
-// Nearly every run shows it.
 func TestVerdictsOutlastARebuildOverThinLinks(t *testing.T) {
+	long.Skip(t)
+	t.Parallel()
+	for seed := range uint64(3) {
+		if err := newCluster(seed).returnOverThinLinks(300, (*machine).startEmpty); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func TestVerdictsOutlastARebuildOverFullLinks(t *testing.T) {
 	long.Skip(t)
 	t.Parallel()
 	knownbug.Expect(t, "full-link-delays-commits", func() error {
 		for seed := range uint64(10) {
 			c := newCluster(seed)
-			err := c.returnOverThinLinks(300, (*machine).startEmpty)
+			err := c.returnOverThinLinks(500, (*machine).startEmpty)
 			if err == nil {
 				continue
 			}
