@@ -196,7 +196,7 @@ func (m *machine) start() {
 		},
 		Memory: machineMemory, MemoryUsed: func() uint64 { return m.memoryUsed },
 		StorageKeys: m.storageKeys, Supply: l.supply,
-		FS:          m.disk.Mount(l), Process: l, Network: l, Marks: l, Logger: slog.New(lifeLog{life: l}),
+		FS: m.disk.Mount(l), Process: l, Network: l, Marks: l, Logger: slog.New(lifeLog{life: l}),
 	}
 	if c.coresFill {
 		cfg.CPUTime = func() time.Duration { return time.Duration(cfg.Cores) * min(c.Now()-c.fullFrom, c.fullFor) }
