@@ -32,6 +32,7 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [risk-rules](risk-rules.md) | The finer rules of the risk budget. |
 | [damaged-addresses](damaged-addresses.md) | Look-ups that allow a wrong symbol, and the bound on version 3. |
 | [against-other-methods](against-other-methods.md) | Reweave beside majority votes, bit searches and splicing. |
+| [a-cheaper-search](a-cheaper-search.md) | A stronger glimpse, the lobby at the leader, and what the decoder's rounds bring. |
 
 ## Repair from history
 
