@@ -55,10 +55,11 @@ A stream now also counts as behind once it has not been near the end for 10 s. A
 | 200 slow consumers, with shared blocks | 24,000 | 3,100 | 3.5 s | 145,000 to 360,000 |
 | And with all that are behind on the budget | 24,000 | 1,001 | 1.5 s | Under 55,000 |
 | And with heartbeats together | 20,000 | None | 1.3 s | Up to 270,000 |
+| The same on the final code, at a machine load of over 100 | 20,000 | 1,515 | 1.7 s | 66,000 to 280,000 |
 | 8 at full speed, with shared blocks | 24,000 | 2,987 | 2.2 s | 420,000 to 1.0M |
 | And with both | 20,000 | None | 0.76 s | 280,000 to 820,000 |
 
-The later rows had less load, so they do not show the last change's gain by itself.
+The later rows had less load, so they do not show the last change's gain by itself. **That 200 slow consumers cause no refusal is not shown.** These nodes are small and the load generator shared their machine, so it needs a run on idle cores.
 
 A pack is shared from its second reader on, and is known by its header's checksums. So nothing needs to be told when one is mended or redacted, and a lone reader makes no garbage.
 
