@@ -86,6 +86,39 @@ But a node dies with reports that it has stored and not answered, and their stat
 `experiments/receipts/trial.patch` has them, with `TCP_QUICKACK`, and applies to the commit that added it.
 
 
+## As built
+
+These have all of that day's changes, with two clusters side by side as above. Each cell has two runs, and every audit was clean.
+
+| | release 0.7 | now |
+|---|---|---|
+| The storm with a kill, µs a report | 49.8, 48.9 | 36.5, 33.5 |
+| Its delivery p99, ms | 185, 186 | 168, 165 |
+| Its failover, ms | 241, 339 | 284, 268 |
+| Its peak MB | 1,350, 1,346 | 1,235, 1,297 |
+| Five replicas on 5 x 2 cores, at two thirds of the load, µs a report | 81.0, 85.3 | 61.0, 57.9 |
+| Their failover, ms | 255, 185 | 240, 221 |
+| A normal day, µs a report, where JetStream with one stream took 49.0 and 49.5 | | 31.6, 32.9 |
+
+So a normal day costs 0.65 of JetStream's, and the target of 0.4 is missed. In the second trial 860b9b12 cost 0.71 of it. Those normal days began without waiting for the import's second passes.
+
+This is the first table again, in µs a report over eight steady seconds of one cluster with 2M meters. The two profiles are from different machines of one kind, so a row's difference of a quarter means little.
+The second passes went by a change of their own.
+
+| purpose | 860b9b12 | now |
+|---|---|---|
+| Receipts | 3.4 | 2.8 |
+| Reading and admitting | 2.5 | 2.5 |
+| Packing and writing feeds | 3.1 | 2.9 |
+| Second passes | 2.0 | 0.0 |
+| Serving feeds | 1.3 | 1.0 |
+| The mesh, and answers | 2.2 | 1.1 |
+| The log | 1.0 | 1.3 |
+| Raft, and a leader's requests | 1.8 | 1.0 |
+| Go's scheduler and monitor | 2.6 | 1.2 |
+| The collector, huge pages and the rest | 1.7 | 1.3 |
+| **This part** | **21.7** | **15.1** |
+| All | 44.4 | 28.4 |
 
 ## Go's monitor
 
