@@ -225,13 +225,24 @@ func rewrite(dir provision.Dir, tooSoon bool) (err error) {
 			return err
 		}
 	}
-	killAll()
+	// A shard takes up the level a moment after its cluster. If the kill comes sooner, as on a busy
+	// machine, the first round may write a checkpoint of the old level. The manual then says to repeat it.
+	for range 2 {
+		killAll()
+		if err := ageLogs(dir, startAll); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
+// ageLogs has stopped nodes of 0.7 replace their logs and checkpoints.
+func ageLogs(dir provision.Dir, start func() error) (err error) {
 	logs, aged := filepath.Join(string(dir), "node*/data/replicas/log/*.log"), time.Now().Add(-3*time.Hour)
 	for _, path := range must(filepath.Glob(logs)) {
 		err = errors.Join(err, os.Chtimes(path, aged, aged))
 	}
-	if err = errors.Join(err, startAll()); err != nil {
+	if err = errors.Join(err, start()); err != nil {
 		return err
 	}
 	return until(func() error {
