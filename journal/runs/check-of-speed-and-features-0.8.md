@@ -1,6 +1,6 @@
 # A check of the changes for speed and features in 0.8
 
-A checker that wrote none of them read the changes since 860b9b12. The checker is a model. It read every changed or deleted test, every cut in the manual, and the new rules for work that can wait. It ran no cluster under load, and no fault test.
+A checker that wrote none of them read the changes from 860b9b12 to 16ca8120. The checker is a model. It read every changed or deleted test, every cut in the manual, and the new rules for work that can wait. It ran no cluster under load, and no fault test.
 
 ## Changed tests
 
@@ -20,9 +20,10 @@ These remain looser, since the product has changed:
 - **A late node gives up work only if it also measures as slow.** Its tests now supply a speed. None shows a move for CPU beside nodes of 0.7, or a node that settles at the first two steps. [The known issues](../../docs/known-issues.md) have the gap.
 - **A backlog's load** had to stay under 1.15 in the model. Its wait in the node must now stay under 0.6 s, since it is meant to fill the cores.
 - **The rests of fits and of fetching history** had tests of their own. The budget that replaced them is tested, but no unit test shows that those two pay into it.
+- **The migration's test** now always has 0.7 rewrite its data twice. The manual asks for a second round only if a node refuses the first, so no test shows any longer that one usually suffices.
 - **`BenchmarkTools`** ends a forwarder's time at its own count, which is sooner than its confirmation. Its figures compare only with runs that use `-earlier`.
 
-Two expected failures of the simulation became ordinary tests, on 2 of their 10 seeds and 3 of their 16. The test of an ignored gateway may now start a second forwarder, but it still accounts for every reading.
+Three expected failures of the simulation became ordinary tests, on two or three seeds each, where they had searched more. The rebuild over thin links must now pass at its old load, and its known bug is expected at a heavier one. The test of an ignored gateway may now start a second forwarder, but it still accounts for every reading.
 
 ## The manual
 
@@ -49,6 +50,8 @@ The page on testing moved whole to `test/README.md`. Beside nodes of 0.7 a readi
 The first three can reach a shard in the moment before it hears that the upgrade is final. No node of 0.7 takes part by then. The script now leaves out those three tests.
 
 Release 0.7 gives a shard no level until the entry after its forks, so only the image between the two differs. The comparison's hash is cumulative, which hid that they agree afterwards. It now begins after such forks. On 144 logs that began with one or two, the releases then agreed byte for byte.
+
+With both changes the script passes at f43cb29a, on 3,321 logs of 0.7 and 3,732 of this tree.
 
 ## Work that can wait
 
