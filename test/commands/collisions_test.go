@@ -141,7 +141,12 @@ func TestOnlyFormatsThatShowTheirTagsCanBeConformant(t *testing.T) {
 	s.write("fleet.csv", formatsHeader+newMeter(3, 0).row("conformant,,,"))
 	s.refused("meters import fleet.csv --fport 226", "fport 0 or 226")
 	s.refused("meters import fleet.csv --fport 2 --profile conformant --other-formats 48@2", "differ by 8 bytes")
+	s.refused("meters import fleet.csv --profile conformant --other-formats 48@1", "differ by 8 bytes")
 	s.run("meters import fleet.csv --fport 2 --profile conformant --other-formats 48@3")
+	known := fmt.Sprintf("meters set %016x ", newMeter(3, 0).eui)
+	s.refused(known+"--profile conformant --fport 3", "differ by 8 bytes")
+	s.run(known + "--profile conformant --other-formats 50@2")
+	s.refused(known+"--reading-bytes 42", "differ by 8 bytes")
 	s.run("sync things-stack " + behindProxy(t, thingsStackOfOne, 0, 0) + " water --once --profile conformant --fport 2 REWEAVE_API_KEY=x")
 	s.run("meters show 70B3D57ED0000001", "conformant")
 }

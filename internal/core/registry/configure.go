@@ -62,8 +62,8 @@ func (g Registry) ConfigureMeters(ctx context.Context, r *api.PutMetersRequest) 
 			}
 			continue
 		}
-		changes = append(changes, correctionsOf(m, replaced[m.DevEui])...)
-		own, err := changesOf(m, current, pending)
+		changes = append(changes, g.correctionsOf(m, replaced[m.DevEui])...)
+		own, err := g.changesOf(m, current, pending)
 		if err != nil {
 			return nil, invalid(m, err)
 		}
@@ -115,9 +115,9 @@ func (g Registry) checkNoneJoined(ctx context.Context, changes []*control.Settin
 }
 
 // correctionsOf gives replaced sessions the header and length that m gives, for the frames that were kept before a join. It leaves m as it is.
-func correctionsOf(m *api.Meter, replaced []*api.SessionInfo) (changes []*control.SettingsChange) {
+func (g Registry) correctionsOf(m *api.Meter, replaced []*api.SessionInfo) (changes []*control.SettingsChange) {
 	for _, s := range replaced {
-		if given := proto.CloneOf(m); fill(given, []*api.SessionInfo{s}) == nil { // or else two of its formats would clash
+		if given := proto.CloneOf(m); fill(given, []*api.SessionInfo{s}, g.DefaultLength) == nil { // or else two of its formats would clash
 			changes = appendCorrection(changes, refToSession(m.DevEui, s), changeFrom(s, complete(given, s).Meter))
 		}
 	}
@@ -135,11 +135,11 @@ func appendCorrection(changes []*control.SettingsChange, replaced *control.Sessi
 }
 
 // changesOf completes m, and returns what its sessions must change. pending may be nil.
-func changesOf(m *api.Meter, current, pending *api.SessionInfo) (changes []*control.SettingsChange, _ error) {
+func (g Registry) changesOf(m *api.Meter, current, pending *api.SessionInfo) (changes []*control.SettingsChange, _ error) {
 	if m.FrameVersion > 1 && lacksFingerprint(current) {
 		return nil, errNeedsFingerprint
 	}
-	if err := fill(m, []*api.SessionInfo{current}); err != nil {
+	if err := fill(m, []*api.SessionInfo{current}, g.DefaultLength); err != nil {
 		return nil, err
 	}
 	complete(m, current)

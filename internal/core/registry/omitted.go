@@ -127,7 +127,7 @@ func (known knownMeters) leaveOutRemoved(meters []*api.Meter, erased erasures) (
 
 // fillOmitted completes partial meters, and refuses one whose formats would then clash.
 // It leaves out every session of a meter whose formats' flags would be in doubt, and returns those meters' EUIs.
-func (known knownMeters) fillOmitted(meters []*api.Meter) (rest []*api.Meter, sharedFlag []uint64, _ error) {
+func (known knownMeters) fillOmitted(meters []*api.Meter, defaultLength uint32) (rest []*api.Meter, sharedFlag []uint64, _ error) {
 	inDoubt := map[uint64]bool{}
 	returned := knownMeters{} // the removed meters that an earlier session of this call brings back, with its settings
 	for _, m := range meters {
@@ -136,7 +136,7 @@ func (known knownMeters) fillOmitted(meters []*api.Meter) (rest []*api.Meter, sh
 			all = known[m.DevEui]
 		}
 		if len(all) > 0 && isPartial(m) {
-			if err := fill(m, all); errors.Is(err, errFlagOfFormats) {
+			if err := fill(m, all, defaultLength); errors.Is(err, errFlagOfFormats) {
 				inDoubt[m.DevEui] = true
 				continue
 			} else if err != nil {
@@ -183,7 +183,7 @@ func modelFor(m *api.Meter, all []*api.SessionInfo) (model *api.SessionInfo) {
 	return model
 }
 
-func fill(m *api.Meter, all []*api.SessionInfo) error {
+func fill(m *api.Meter, all []*api.SessionInfo, defaultLength uint32) error {
 	was := modelFor(m, all)
 	if m.KeepProfile {
 		m.Profile = was.Profile
@@ -196,11 +196,11 @@ func fill(m *api.Meter, all []*api.SessionInfo) error {
 	if !isLive(was) { // no later step looks at the sessions of a meter that was removed
 		complete(m, was)
 	}
-	formats := &api.Meter{Profile: was.Profile, ReadingBytes: cmp.Or(m.ReadingBytes, was.ReadingBytes), OtherFormats: was.OtherFormats}
+	formats := &api.Meter{Profile: was.Profile, Fport: was.Fport, ReadingBytes: cmp.Or(m.ReadingBytes, was.ReadingBytes), OtherFormats: was.OtherFormats}
 	if hasProfile(m) {
-		formats.OtherFormats = m.OtherFormats
+		formats.Profile, formats.Fport, formats.OtherFormats = m.Profile, m.Fport, m.OtherFormats
 	}
-	return checkOtherFormats(formats)
+	return cmp.Or(checkOtherFormats(formats), CheckTagsShow(formats, defaultLength))
 }
 
 func fillHeader(m *api.Meter, was *api.SessionInfo) {

@@ -109,7 +109,7 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 		return nil, err
 	}
 	meters, removed := known.leaveOutRemoved(r.Meters, erased)
-	meters, sharedFlag, err := known.fillOmitted(meters)
+	meters, sharedFlag, err := known.fillOmitted(meters, g.DefaultLength)
 	if err != nil {
 		return nil, err
 	}

@@ -29,6 +29,9 @@ type Registry struct {
 	// Recovery, unless it is 0, is the number of the restore or accepted loss after which the cluster waits for its meters.
 	Recovery uint32
 
+	// DefaultLength is that of a reading, for a meter that has none of its own.
+	DefaultLength uint32
+
 	Shards control.Shards
 	// Reached, if set, says whether the cluster has taken up a level of formats. It is asked only about calls that need that.
 	Reached func(ctx context.Context, level uint32) (bool, error)

@@ -84,6 +84,22 @@ func checkOtherFormats(m *api.Meter) error {
 	return nil
 }
 
+// CheckTagsShow keeps a payload's length and port enough to tell whether it has a conformant meter's tag.
+func CheckTagsShow(m *api.Meter, defaultLength uint32) error {
+	if m.Profile != api.Profile_PROFILE_CONFORMANT || len(m.OtherFormats) == 0 {
+		return nil
+	}
+	formats := append([]*api.UplinkFormat{{ReadingBytes: cmp.Or(m.ReadingBytes, defaultLength), Fport: m.Fport}}, m.OtherFormats...)
+	for _, f := range formats {
+		if slices.ContainsFunc(formats, func(o *api.UplinkFormat) bool {
+			return o.GetFport() == f.GetFport() && o.GetReadingBytes() == f.GetReadingBytes()+frame.PayloadTagLen
+		}) {
+			return errors.New("two of its formats have one port and differ by 8 bytes, so one with its tag would look like the other without")
+		}
+	}
+	return nil
+}
+
 // completed is a meter with all its settings, and which of them the caller left out.
 type completed struct {
 	*api.Meter

@@ -84,7 +84,7 @@ func (g Registry) storeUnknown(ctx context.Context, vouched []*api.Meter) error 
 	vouched = slices.DeleteFunc(vouched, func(m *api.Meter) bool {
 		return len(known[m.DevEui]) > 0 || removed[m.DevEui] != 0 || checkMeter(m) != nil
 	})
-	if vouched, _, err = known.fillOmitted(vouched); err != nil || len(vouched) == 0 {
+	if vouched, _, err = known.fillOmitted(vouched, g.DefaultLength); err != nil || len(vouched) == 0 {
 		return err
 	}
 	if err = g.addLengthsOf(ctx, vouched); err == nil {

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -100,7 +99,6 @@ func (s Service) checkFormats(meters []*api.Meter) error {
 	return nil
 }
 
-// checkConformant keeps a payload's length and port enough to tell whether it has a tag.
 func (s Service) checkConformant(m *api.Meter) error {
 	refusal := func(code codes.Code, why string) error {
 		return status.Errorf(code, "meter %s: %s", frame.EUI64(m.DevEui), why)
@@ -108,19 +106,12 @@ func (s Service) checkConformant(m *api.Meter) error {
 	if !s.HasFleetKey {
 		return refusal(codes.FailedPrecondition, "the profile conformant needs every node to be started with --fleet-key")
 	}
-	formats := append(make([]*api.UplinkFormat, 0, 4), m.OtherFormats...)
-	if !m.KeepFport {
-		formats = append(formats, &api.UplinkFormat{ReadingBytes: cmp.Or(m.ReadingBytes, uint32(s.Format.ReadingLen())), Fport: m.Fport})
+	lacksAppSKey := func(f *api.UplinkFormat) bool { return frame.UsesNwkSKey(uint8(f.GetFport())) }
+	if !m.KeepFport && frame.UsesNwkSKey(uint8(m.Fport)) || slices.ContainsFunc(m.OtherFormats, lacksAppSKey) {
+		return refusal(codes.InvalidArgument, "a conformant meter's readings cannot be on fport 0 or 226")
 	}
-	for _, f := range formats {
-		if frame.UsesNwkSKey(uint8(f.GetFport())) {
-			return refusal(codes.InvalidArgument, "a conformant meter's readings cannot be on fport 0 or 226")
-		}
-		if slices.ContainsFunc(formats, func(o *api.UplinkFormat) bool {
-			return o.GetFport() == f.GetFport() && o.GetReadingBytes() == f.GetReadingBytes()+frame.PayloadTagLen
-		}) {
-			return refusal(codes.InvalidArgument, "two of its formats have one port and differ by 8 bytes, so one with its tag would look like the other without")
-		}
+	if err := registry.CheckTagsShow(m, uint32(s.Format.ReadingLen())); err != nil { // the registry checks what a known meter keeps
+		return refusal(codes.InvalidArgument, err.Error())
 	}
 	return nil
 }

@@ -93,5 +93,5 @@ func underTicket[Response any](s Service, given []byte, call func(registry.Regis
 	case len(given) > maxTicket || ticket.UnmarshalVT(given) != nil:
 		return nil, status.Error(codes.InvalidArgument, "the ticket is not one that GetTicket gave")
 	}
-	return call(registry.Registry{Shards: s.Router.Shards().Under(ticket, s.Process.Wall())})
+	return call(registry.Registry{DefaultLength: uint32(s.Format.ReadingLen()), Shards: s.Router.Shards().Under(ticket, s.Process.Wall())})
 }
