@@ -226,7 +226,7 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [pacing-backlogs](pacing-backlogs.md) | The cluster gives stations turns. |
 | [a-pace-for-the-network-server](a-pace-for-the-network-server.md) | A network server gets frames at a fixed pace, and a spool at what is spare. |
 | [one-sender-of-late-frames](one-sender-of-late-frames.md) | The forwarder owns every frame that a network server has missed. |
-| [270m-meters](270m-meters.md) | The question for separate machines, and what status calls cost there. |
+| [270m-meters](270m-meters.md) | Twenty-four nodes carry 270M meters through a rebuild and a slow node, but miss the limit on receipts. |
 | [the-layout](the-layout.md) | Which package and type owns what, and how each move was checked. |
 | [where-to-send-a-crew](where-to-send-a-crew.md) | Each gateway is judged against the median one, and no acknowledgement silences a loss for good. |
 | [a-bridge-to-basics-station](a-bridge-to-basics-station.md) | A server allows a gateway one connection, so a bridge holds it for the agent and the forwarder. |
