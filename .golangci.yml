@@ -5,16 +5,16 @@ linters:
   default: standard
   enable: [bodyclose, copyloopvar, depguard, errorlint, forbidigo, intrange, misspell, nilerr, revive, unconvert, unparam, usestdlibvars, wastedassign]
   settings:
-    # The core has no clock, thread or file. internal/core/purity_test.go checks what these two cannot.
+    # The packages that decide have no clock, thread or file. test/structure checks what these two cannot.
     depguard:
       rules:
         core:
-          files: ["**/internal/core/**", "!$test"]
+          files: ["**/internal/base/admit/**", "**/internal/base/timing/**", "**/internal/cluster/**", "**/internal/derived/**", "**/internal/leader/**", "**/internal/meters/**", "**/internal/repair/**", "**/internal/shard/**", "**/internal/verify/**", "!**/internal/meters/fanout/**", "!$test"]
           deny:
             - {pkg: os, desc: the core does no I/O}
             - {pkg: syscall, desc: the core does no I/O}
-            - {pkg: fernmoor.example/reweave/internal/loop, desc: the core is given the time}
-            - {pkg: fernmoor.example/reweave/internal/server, desc: the shell depends on the core}
+            - {pkg: fernmoor.example/reweave/internal/base/loop, desc: the core is given the time}
+            - {pkg: fernmoor.example/reweave/internal/node, desc: the shell depends on the core}
             - {pkg: golang.org/x/sync, desc: the core starts no goroutine}
     forbidigo:
       analyze-types: true
@@ -33,7 +33,7 @@ linters:
     rules:
       # forbidigo is for the core and for all that the simulation runs.
       - linters: [forbidigo]
-        path-except: internal/(core|replica|sparetime|store/(feed|tablefile)|server/(node|layout|peers|searcher|hosted|steering|admin|routing|pulse|mesh|intake|feedserver|historian))/
+        path-except: internal/((cluster|derived|leader|meters|repair|shard|verify|replica|base/(admit|sparetime|timing)|store/(feed|tablefile)|node/(layout|peers|searcher|hosted|steering|admin|routing|pulse|mesh|intake|feedserver|predictor))/|node/\w+\.go$)
       - linters: [forbidigo]
         path: (_test\.go|intake/(framed|poll_linux)\.go)$
 formatters:

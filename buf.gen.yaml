@@ -8,5 +8,5 @@ plugins:
     opt: module=fernmoor.example/reweave
   - local: protoc-gen-go-vtproto
     out: .
-    opt: [module=fernmoor.example/reweave, features=marshal+unmarshal+size+pool, pool=fernmoor.example/reweave/internal/control.Candidates, pool=fernmoor.example/reweave/internal/control.Candidate]
+    opt: [module=fernmoor.example/reweave, features=marshal+unmarshal+size+pool, pool=fernmoor.example/reweave/internal/cluster/peerpb.Candidates, pool=fernmoor.example/reweave/internal/cluster/peerpb.Candidate]
     exclude_types: [reweave.chirpstack]

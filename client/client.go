@@ -22,7 +22,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/cluster/topology"
 )
 
 // DefaultPatience outlasts any failover, and the restart of a whole cluster.

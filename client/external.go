@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/cluster/levels"
 )
 
 // FindMeters returns the meters that have any of some external ids, without their sessions. Several may have one id.

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/cluster/topology"
 )
 
 // tiringFeed serves each stream for a while, and then sends it elsewhere.

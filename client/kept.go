@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/shardmap"
+	"fernmoor.example/reweave/internal/cluster/shardmap"
 )
 
 // ListKept visits each address at which intact frames have waited for their keys for at least so long, in no order.

@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/shardmap"
+	"fernmoor.example/reweave/internal/cluster/shardmap"
 )
 
 // Start says where to begin in a shard that has no cursor. It does not apply to the

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/shardmap"
+	"fernmoor.example/reweave/internal/cluster/shardmap"
 )
 
 // Share picks part Index of Count, from 0, of the shards, so that several

@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/cluster/topology"
 )
 
 // The family of shard 0 in a splitFeed: 3 and 4 are its children, and 5 and 6 those of 4. Number 2 is the metadata group.

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/shardmap"
+	"fernmoor.example/reweave/internal/cluster/shardmap"
 )
 
 // A reader with no cursor may begin in a shard that is sealed already. A parent's cursor stands for all of its

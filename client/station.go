@@ -10,8 +10,8 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/edge/recall"
 	"fernmoor.example/reweave/internal/pki"
-	"fernmoor.example/reweave/internal/recall"
 )
 
 // Transport is how a station's messages travel. Both carry the same exchange.

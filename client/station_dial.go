@@ -11,7 +11,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/dial"
+	"fernmoor.example/reweave/internal/base/dial"
 )
 
 const (

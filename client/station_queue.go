@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/recall"
+	"fernmoor.example/reweave/internal/edge/recall"
 )
 
 // pending is a report that has not been acknowledged. It is in exactly one

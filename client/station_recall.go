@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/recall"
+	"fernmoor.example/reweave/internal/edge/recall"
 )
 
 // Memory holds a station's last hour of acknowledged reports, for a cluster that is restored from a backup.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/admit"
+	"fernmoor.example/reweave/internal/base/admit"
 	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 

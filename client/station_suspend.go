@@ -3,7 +3,7 @@ package client
 import (
 	"time"
 
-	"fernmoor.example/reweave/internal/suspend"
+	"fernmoor.example/reweave/internal/base/suspend"
 )
 
 // noteSuspend adds a suspend of the machine to the waits of the reports that are held. It asks

@@ -14,10 +14,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shard/consumers"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/cluster/topology"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/shard/commandpb"
+	"fernmoor.example/reweave/internal/shard/consumers"
 )
 
 // oneShard serves an endless feed by a real shard's rules for consumers. It tells a first batch that the feed ends at 100.
@@ -46,7 +46,7 @@ func newOneShard(t *testing.T) (*oneShard, *Client) {
 	return f, c
 }
 
-func execute[Command any](f *oneShard, rule func(Command) *control.Result, command Command) (*control.Result, error) {
+func execute[Command any](f *oneShard, rule func(Command) *commandpb.Result, command Command) (*commandpb.Result, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	result := rule(command)
@@ -63,7 +63,7 @@ func (f *oneShard) Register(_ context.Context, r *api.ConsumerRequest) (*api.Con
 }
 
 func (f *oneShard) Subscribe(r *api.SubscribeRequest, stream api.Feed_SubscribeServer) error {
-	claim := &control.Claim{Name: r.Name, Holder: r.Holder, Stream: uint64(f.streams.Add(1)), Keeps: r.Keeps}
+	claim := &commandpb.Claim{Name: r.Name, Holder: r.Holder, Stream: uint64(f.streams.Add(1)), Keeps: r.Keeps}
 	if len(r.Resume) > 0 {
 		claim.Handled = &r.Resume[0].Offset
 	}
@@ -73,7 +73,7 @@ func (f *oneShard) Subscribe(r *api.SubscribeRequest, stream api.Feed_SubscribeS
 	}
 	granted := claimed
 	if !r.Stopping {
-		granted, err = execute(f, f.registry.Advance, &control.Advance{Name: r.Name, Holder: r.Holder, Stream: claim.Stream, Began: claimed.Sent, To: 1 << 20})
+		granted, err = execute(f, f.registry.Advance, &commandpb.Advance{Name: r.Name, Holder: r.Holder, Stream: claim.Stream, Began: claimed.Sent, To: 1 << 20})
 	}
 	if err != nil || f.lose.Add(-1) >= 0 {
 		return status.Error(codes.Unavailable, "the node has failed")
@@ -93,12 +93,12 @@ func (*oneShard) Replay(r *api.ReplayRequest, stream api.Feed_ReplayServer) erro
 }
 
 func (f *oneShard) Confirm(_ context.Context, r *api.ConfirmRequest) (*api.ConfirmResponse, error) {
-	_, err := execute(f, f.registry.Confirm, &control.Position{Name: r.Name, Offset: r.Cursors[0].Offset})
+	_, err := execute(f, f.registry.Confirm, &commandpb.Position{Name: r.Name, Offset: r.Cursors[0].Offset})
 	return &api.ConfirmResponse{}, err
 }
 
 func (f *oneShard) Settle(_ context.Context, r *api.SettleRequest) (*api.SettleResponse, error) {
-	_, err := execute(f, f.registry.Settle, &control.Settle{Name: r.Name, Spans: r.Spans})
+	_, err := execute(f, f.registry.Settle, &commandpb.Settle{Name: r.Name, Spans: r.Spans})
 	return &api.SettleResponse{}, err
 }
 
@@ -106,7 +106,7 @@ func (f *oneShard) Release(_ context.Context, r *api.ReleaseRequest) (*api.Relea
 	if f.deaf.Load() {
 		return nil, status.Error(codes.Unavailable, "no leader")
 	}
-	_, err := execute(f, f.registry.Release, &control.Release{Name: r.Name, Holder: r.Holder, From: r.Cursors[0].Offset})
+	_, err := execute(f, f.registry.Release, &commandpb.Release{Name: r.Name, Holder: r.Holder, From: r.Cursors[0].Offset})
 	return &api.ReleaseResponse{}, err
 }
 

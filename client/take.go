@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/shardmap"
+	"fernmoor.example/reweave/internal/cluster/shardmap"
 )
 
 // Take takes the name from any earlier holder, as Run would, but reads nothing. It fails with ErrFenced if there is a later one.

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/base/timing"
 )
 
 // silenceLimit is how long a node may send nothing while it owes an answer. A

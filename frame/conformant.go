@@ -13,7 +13,7 @@ package frame
 import (
 	"encoding/binary"
 
-	"fernmoor.example/reweave/internal/aes128"
+	"fernmoor.example/reweave/internal/base/aes128"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"errors"
 	"fmt"
 
-	"fernmoor.example/reweave/internal/aes128"
+	"fernmoor.example/reweave/internal/base/aes128"
 )
 
 const (

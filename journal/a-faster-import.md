@@ -75,7 +75,7 @@ The leader remembered each changed meter in a map, at a cache miss each. It now 
 - **Labels** spill to the cold archive every second of an import, and each spill made all puts in flight stale. A put now ignores an archive that has nothing but labels. That was not timed by itself.
 - **`restore`** saved each shard three times before it read the next. Two are now saved while a third is read, which takes three shards' memory in place of one.
 - **`backup`** compresses on up to four cores. It still copies one shard at a time, since a restore relies on their order to mend puts that the backup tore.
-- **Backups and snapshots** draw on [the node's spare time](../internal/sparetime) as they are sent. A snapshot does not wait if its group has no majority without the receiver, since live reports then wait for it. The receiver is held back only by the sender.
+- **Backups and snapshots** draw on [the node's spare time](../internal/base/sparetime) as they are sent. A snapshot does not wait if its group has no majority without the receiver, since live reports then wait for it. The receiver is held back only by the sender.
 
 `IMPORT_FLAGS='--operate --ids' benchmarks/run.sh import` times them, in seconds. Every meter had an external id and no reading. At 1M, three nodes and the command shared 3 cores of a busy machine: 0.7 had one run, and the new code three, the last of which followed a small saving in the export.
 At 27M the nodes had 4 cores each of an idle machine, in one run. The figures of 0.7 there are [older ones](tools-at-27-million.md), of a busier machine, and so are no fair comparison.

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/base/loop"
 	"fernmoor.example/reweave/internal/lab/localcluster"
-	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/pki"
 )
 

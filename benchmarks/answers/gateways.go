@@ -18,14 +18,14 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/edge/station"
+	"fernmoor.example/reweave/internal/edge/station/semtech"
 	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/play"
 	"fernmoor.example/reweave/internal/lab/sim"
-	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/pki"
-	"fernmoor.example/reweave/internal/station"
-	"fernmoor.example/reweave/internal/station/semtech"
 )
 
 // gateways is a play.Sink that has a mock packet forwarder and a whole agent for each station. The backhaul's

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/shardmap"
+	"fernmoor.example/reweave/internal/cluster/shardmap"
 	"fernmoor.example/reweave/internal/lab/play"
 	"fernmoor.example/reweave/internal/lab/sim"
 )

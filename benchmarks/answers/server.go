@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"fernmoor.example/reweave/internal/station/semtech"
+	"fernmoor.example/reweave/internal/edge/station/semtech"
 )
 
 // The server chooses a gateway from the copies of collectFor, and discards those of coolDown more.

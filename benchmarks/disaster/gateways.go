@@ -12,13 +12,13 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/edge/station"
 	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/play"
 	"fernmoor.example/reweave/internal/lab/sim"
-	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/pki"
-	"fernmoor.example/reweave/internal/station"
 )
 
 // gateway runs the agent's own outbox, spool and client. The client alone would send

@@ -19,10 +19,10 @@ import (
 
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/base/loop"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/play"
 	"fernmoor.example/reweave/internal/lab/sim"
-	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/ops/provision"
 )
 

@@ -15,9 +15,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/base/loop"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/play"
-	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/ops/backup"
 	"fernmoor.example/reweave/internal/ops/provision"
 )

@@ -15,12 +15,12 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/edge/station"
 	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/play"
 	"fernmoor.example/reweave/internal/lab/sim"
 	"fernmoor.example/reweave/internal/pki"
-	"fernmoor.example/reweave/internal/station"
 )
 
 // gateways runs the agent's outbox, spool and client for each station, and tells the auditor what passes between the last two.

@@ -18,10 +18,10 @@ import (
 	"github.com/alecthomas/kong"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/base/loop"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/play"
 	"fernmoor.example/reweave/internal/lab/sim"
-	"fernmoor.example/reweave/internal/loop"
 )
 
 type cli struct {

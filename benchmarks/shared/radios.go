@@ -15,11 +15,11 @@ import (
 	"github.com/tidwall/gjson"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/edge/station/semtech"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/play"
 	"fernmoor.example/reweave/internal/lab/sim"
-	"fernmoor.example/reweave/internal/loop"
-	"fernmoor.example/reweave/internal/station/semtech"
 )
 
 // answerEvery is how many frames the server gets for each downlink that it sends.

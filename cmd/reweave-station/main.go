@@ -4,7 +4,7 @@ package main
 import (
 	"github.com/alecthomas/kong"
 
-	"fernmoor.example/reweave/internal/cli"
+	"fernmoor.example/reweave/internal/edge/cli"
 )
 
 type agent struct {

@@ -9,9 +9,9 @@ import (
 	"net/netip"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/bridge"
-	"fernmoor.example/reweave/internal/bridge/lns"
-	"fernmoor.example/reweave/internal/cli"
+	"fernmoor.example/reweave/internal/edge/bridge"
+	"fernmoor.example/reweave/internal/edge/bridge/lns"
+	"fernmoor.example/reweave/internal/edge/cli"
 	"fernmoor.example/reweave/internal/ops/meterlist"
 )
 

@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/core/quorum"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/cluster/quorum"
+	"fernmoor.example/reweave/internal/cluster/topology"
 	"fernmoor.example/reweave/internal/ops/provision"
 )
 

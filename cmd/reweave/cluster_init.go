@@ -4,11 +4,11 @@ import (
 	"fmt"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/topology"
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/cluster/topology"
+	"fernmoor.example/reweave/internal/node/hosted"
 	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/pki"
-	"fernmoor.example/reweave/internal/server/hosted"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 

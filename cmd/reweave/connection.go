@@ -8,7 +8,7 @@ import (
 
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/cli"
+	"fernmoor.example/reweave/internal/edge/cli"
 	"fernmoor.example/reweave/internal/ops/lookup"
 )
 

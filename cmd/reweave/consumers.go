@@ -16,7 +16,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/forward"
+	"fernmoor.example/reweave/internal/edge/forward"
 	"fernmoor.example/reweave/internal/ops/health"
 	"fernmoor.example/reweave/internal/ops/tail"
 )

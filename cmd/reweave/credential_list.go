@@ -8,8 +8,8 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/node/roster"
 	"fernmoor.example/reweave/internal/ops/health"
-	"fernmoor.example/reweave/internal/server/roster"
 )
 
 type credentialListCmd struct{ tabulating }

@@ -8,8 +8,8 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/node/hosted"
 	"fernmoor.example/reweave/internal/ops/health"
-	"fernmoor.example/reweave/internal/server/hosted"
 )
 
 type discardCmd struct {

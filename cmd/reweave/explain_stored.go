@@ -8,8 +8,8 @@ import (
 	"os"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/forward/evidence"
-	"fernmoor.example/reweave/internal/forward/postgres"
+	"fernmoor.example/reweave/internal/edge/forward/evidence"
+	"fernmoor.example/reweave/internal/edge/forward/postgres"
 	"fernmoor.example/reweave/internal/ops/explain"
 	"fernmoor.example/reweave/internal/ops/meterlist"
 )

@@ -7,8 +7,8 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/core/levels"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/cluster/levels"
+	"fernmoor.example/reweave/internal/cluster/topology"
 )
 
 type finalizeCmd struct {

@@ -13,7 +13,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/cluster/topology"
 	"fernmoor.example/reweave/internal/ops/health"
 	"fernmoor.example/reweave/internal/ops/lookup"
 	"fernmoor.example/reweave/internal/ops/report"

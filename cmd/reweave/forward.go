@@ -14,13 +14,13 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/cli"
-	"fernmoor.example/reweave/internal/forward"
-	"fernmoor.example/reweave/internal/forward/mqtt"
-	"fernmoor.example/reweave/internal/forward/netserver"
-	"fernmoor.example/reweave/internal/forward/postgres"
+	"fernmoor.example/reweave/internal/base/probe"
+	"fernmoor.example/reweave/internal/edge/cli"
+	"fernmoor.example/reweave/internal/edge/forward"
+	"fernmoor.example/reweave/internal/edge/forward/mqtt"
+	"fernmoor.example/reweave/internal/edge/forward/netserver"
+	"fernmoor.example/reweave/internal/edge/forward/postgres"
 	"fernmoor.example/reweave/internal/ops/tail"
-	"fernmoor.example/reweave/internal/probe"
 )
 
 type forwardCmd struct {

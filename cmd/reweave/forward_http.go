@@ -9,8 +9,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"fernmoor.example/reweave/internal/forward"
-	"fernmoor.example/reweave/internal/forward/webhook"
+	"fernmoor.example/reweave/internal/edge/forward"
+	"fernmoor.example/reweave/internal/edge/forward/webhook"
 )
 
 type forwardHTTPCmd struct {

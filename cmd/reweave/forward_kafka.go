@@ -7,8 +7,8 @@ import (
 	"os"
 
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/forward"
-	"fernmoor.example/reweave/internal/forward/kafka"
+	"fernmoor.example/reweave/internal/edge/forward"
+	"fernmoor.example/reweave/internal/edge/forward/kafka"
 )
 
 type kafkaFlags struct {

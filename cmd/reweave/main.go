@@ -7,7 +7,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"fernmoor.example/reweave/internal/cli"
+	"fernmoor.example/reweave/internal/edge/cli"
 )
 
 // commands lists them all. Each has a file of its own and a method Run, which

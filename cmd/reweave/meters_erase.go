@@ -15,9 +15,9 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/node/admin"
 	"fernmoor.example/reweave/internal/ops/health"
 	"fernmoor.example/reweave/internal/ops/lookup"
-	"fernmoor.example/reweave/internal/server/admin"
 )
 
 // repeating has the flag of the commands that must be repeated after a restore.

@@ -19,12 +19,12 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/cluster/topology"
 	"fernmoor.example/reweave/internal/ops/explain"
 	"fernmoor.example/reweave/internal/ops/meterlist"
 	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/ops/report"
+	"fernmoor.example/reweave/internal/shard/commandpb"
 )
 
 type metersImportCmd struct {
@@ -263,7 +263,7 @@ func progressBar(doing string, total int64) *progressbar.ProgressBar {
 
 // checkLengths refuses a list that no retiring of lengths could make room for.
 func checkLengths(top *api.Topology, lengths []uint32) error {
-	_, err := topology.AddLengths(top, &control.Lengths{ReadingBytes: lengths, InUse: []uint32{top.ReadingBytes}})
+	_, err := topology.AddLengths(top, &commandpb.Lengths{ReadingBytes: lengths, InUse: []uint32{top.ReadingBytes}})
 	return err
 }
 

@@ -9,7 +9,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/shard/kept"
+	"fernmoor.example/reweave/internal/shard/kept"
 )
 
 type metersExpiringCmd struct {

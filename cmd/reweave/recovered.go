@@ -14,7 +14,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/cluster/topology"
 	"fernmoor.example/reweave/internal/ops/health"
 	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/ops/report"

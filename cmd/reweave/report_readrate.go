@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/forward/postgres"
+	"fernmoor.example/reweave/internal/edge/forward/postgres"
 	"fernmoor.example/reweave/internal/ops/report"
 )
 

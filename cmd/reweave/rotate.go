@@ -9,10 +9,10 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/node/roster"
 	"fernmoor.example/reweave/internal/ops/backup"
 	"fernmoor.example/reweave/internal/ops/health"
 	"fernmoor.example/reweave/internal/pki"
-	"fernmoor.example/reweave/internal/server/roster"
 )
 
 type credentialRotateCmd struct {

@@ -10,10 +10,10 @@ import (
 	"runtime"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/base/timing"
+	"fernmoor.example/reweave/internal/node"
+	"fernmoor.example/reweave/internal/node/server"
 	"fernmoor.example/reweave/internal/pki"
-	"fernmoor.example/reweave/internal/server"
-	"fernmoor.example/reweave/internal/server/node"
 )
 
 type serveCmd struct {
@@ -63,7 +63,7 @@ func (c *serveCmd) Run(ctx context.Context) error {
 	return server.Run(ctx, server.Config{
 		Credential: cred, Listen: c.Listen, HTTP: c.HTTP, Logger: logger, SilenceAfter: c.SilenceAfter,
 		Settings: node.Settings{
-			Dir: c.Data, StationRate: c.StationRate, History: c.History, HistoryBytes: uint64(c.HistoryBytes), KeptBytes: uint64(c.KeptBytes),
+			Dir: c.Data, StationRate: c.StationRate, Retention: c.History, RetentionBytes: uint64(c.HistoryBytes), KeptBytes: uint64(c.KeptBytes),
 			DeadAfter: c.DeadAfter, KeepVote: c.KeepVote, Pulse: c.Pulse, FleetKey: fleetKey,
 			Exit: func(why error) {
 				logger.Error("cannot read the log", "error", why)

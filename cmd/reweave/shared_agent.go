@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"log/slog"
 
-	"fernmoor.example/reweave/internal/cli"
+	"fernmoor.example/reweave/internal/edge/cli"
+	"fernmoor.example/reweave/internal/edge/recall"
+	"fernmoor.example/reweave/internal/edge/station"
 	"fernmoor.example/reweave/internal/ops/meterlist"
 	"fernmoor.example/reweave/internal/pki"
-	"fernmoor.example/reweave/internal/recall"
-	"fernmoor.example/reweave/internal/station"
 )
 
 // sharedAgentCmd is not in reweave-station, which must stay small.

@@ -15,13 +15,13 @@ import (
 
 	"github.com/google/uuid"
 
-	"fernmoor.example/reweave/internal/cli"
-	"fernmoor.example/reweave/internal/forward/mqtt"
+	"fernmoor.example/reweave/internal/base/probe"
+	"fernmoor.example/reweave/internal/edge/cli"
+	"fernmoor.example/reweave/internal/edge/forward/mqtt"
 	"fernmoor.example/reweave/internal/ops/metersync"
 	"fernmoor.example/reweave/internal/ops/metersync/chirpstack"
 	"fernmoor.example/reweave/internal/ops/metersync/thingsstack"
 	"fernmoor.example/reweave/internal/ops/provision"
-	"fernmoor.example/reweave/internal/probe"
 )
 
 type syncCmd struct {

@@ -3,8 +3,8 @@ package main
 import (
 	"runtime"
 
-	"fernmoor.example/reweave/internal/core/levels"
-	"fernmoor.example/reweave/internal/release"
+	"fernmoor.example/reweave/internal/base/release"
+	"fernmoor.example/reweave/internal/cluster/levels"
 )
 
 type versionCmd struct{ printing }

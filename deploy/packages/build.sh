@@ -13,7 +13,7 @@ cd "$(dirname "$0")/../.."
 work=$(mktemp -d)
 trap 'rm -r "$work"' EXIT
 go build -modfile deploy/packages/tools.mod -o "$work" github.com/goreleaser/nfpm/v2/cmd/nfpm
-version=$(sed -n 's/^const Number = "\(.*\)"$/\1/p' internal/release/release.go)
+version=$(sed -n 's/^const Number = "\(.*\)"$/\1/p' internal/base/release/release.go)
 
 # unlink_sources turns the manual's links to what is not shipped with it into the paths that those have in the source.
 unlink_sources() (

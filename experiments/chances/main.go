@@ -18,11 +18,12 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/history"
-	"fernmoor.example/reweave/internal/core/infer"
-	"fernmoor.example/reweave/internal/core/trellis"
-	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/lab/sim"
+	"fernmoor.example/reweave/internal/repair/infer"
+	"fernmoor.example/reweave/internal/repair/predict"
+	"fernmoor.example/reweave/internal/repair/trellis"
+	"fernmoor.example/reweave/internal/shard/record"
+	"fernmoor.example/reweave/internal/verify"
 )
 
 var (
@@ -48,19 +49,19 @@ func check(err error) {
 type world struct {
 	fleet      sim.Fleet
 	population sim.Population
-	kind       history.Kind
-	models     *history.Models
+	kind       record.ReadingKind
+	models     *predict.Models
 }
 
 func newWorld(source sim.Source) *world {
 	w := &world{
 		fleet:      sim.Fleet{Seed: *seed, Format: frame.FormatOf(source.ReadingBytes), Profile: frame.Plain},
 		population: sim.Population{Sources: []sim.Source{source}, Earlier: sim.DefaultEarlier, Missed: sim.DefaultMissed},
-		kind:       history.Kind{Type: source.Name, Len: source.ReadingBytes, Port: 1},
-		models:     history.NewModels(),
+		kind:       record.ReadingKind{Type: source.Name, Len: source.ReadingBytes, Port: 1},
+		models:     predict.NewModels(),
 	}
 	for meter := range uint32(20000) {
-		t := make(history.Trace, history.TraceSize(w.kind.Len))
+		t := make(record.Trace, record.TraceSize(w.kind.Len))
 		for _, r := range w.population.Readings(*seed, sim.FleetMeters+meter, 0, 3) {
 			w.models.Learn(w.kind, uint64(meter), t, r.FCnt, r.Payload)
 			t.Push(r.FCnt, r.Payload)
@@ -76,7 +77,7 @@ func (w *world) sender(meter uint32) infer.Sender {
 	s := w.fleet.Session(meter)
 	sender := infer.Sender{
 		Layout: w.fleet.Layout(), Session: uint64(meter), Addr: s.Addr, AppKey: s.AppSKey, Usual: s.Usual,
-		Trace: make(history.Trace, history.TraceSize(w.kind.Len)),
+		Trace: make(record.Trace, record.TraceSize(w.kind.Len)),
 	}
 	for _, r := range w.population.Readings(*seed, meter, 0, w.population.Earlier) {
 		sender.Trace.Push(r.FCnt, r.Payload)

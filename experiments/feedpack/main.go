@@ -15,7 +15,7 @@ import (
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 
-	"fernmoor.example/reweave/internal/core/shard/pack"
+	"fernmoor.example/reweave/internal/derived/pack"
 )
 
 const blockBytes = 32 << 10

@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/lab/sim/damage"
+	"fernmoor.example/reweave/internal/repair"
 )
 
 // The shares of copies that are damaged.

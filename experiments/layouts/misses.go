@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/repair"
 )
 
 // shapes sorts the transmissions that are not recovered.

@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/repair"
-	"fernmoor.example/reweave/internal/core/verify"
+	"fernmoor.example/reweave/internal/repair"
+	"fernmoor.example/reweave/internal/verify"
 )
 
 // A variant changes one thing in a profile's Spec.

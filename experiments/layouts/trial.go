@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/repair"
-	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/lab/sim/damage"
+	"fernmoor.example/reweave/internal/repair"
+	"fernmoor.example/reweave/internal/verify"
 )
 
 // heardBy lists equally likely numbers of copies of a transmission.

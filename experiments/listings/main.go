@@ -18,9 +18,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shard/codec"
-	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/shard/codec"
+	"fernmoor.example/reweave/internal/shard/commandpb"
+	"fernmoor.example/reweave/internal/shard/sessions"
 	"fernmoor.example/reweave/internal/store/archive"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
@@ -71,12 +71,12 @@ func euiOf(meter int) uint64 { return codec.Mix(uint64(meter)) | 1 }
 func inMemory(string) store {
 	directory := sessions.NewDirectory()
 	for meter := range meters {
-		directory.Enrol([]*control.SessionRef{{DevEui: euiOf(meter), DevAddr: 1, ShortId: 2}})
+		directory.Enrol([]*commandpb.SessionRef{{DevEui: euiOf(meter), DevAddr: 1, ShortId: 2}})
 	}
 	return store{evict: func() {}, ask: func(some []int) {
-		refs := make([]*control.SessionRef, len(some))
+		refs := make([]*commandpb.SessionRef, len(some))
 		for i, meter := range some {
-			refs[i] = &control.SessionRef{DevEui: euiOf(meter), DevAddr: 1, ShortId: 2}
+			refs[i] = &commandpb.SessionRef{DevEui: euiOf(meter), DevAddr: 1, ShortId: 2}
 		}
 		directory.Enrol(refs)
 	}}

@@ -10,7 +10,7 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/cluster/topology"
 )
 
 type layout [48][]uint32

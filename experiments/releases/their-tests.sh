@@ -17,4 +17,4 @@ sed -i 's/c\.config\.Binary, "serve"/os.Getenv("NODE_PROGRAM"), "serve"/; s/^imp
 sed -i 's/ctx, config\.Binary, args/ctx, cmp.Or(os.Getenv("INIT_PROGRAM"), config.Binary), args/' internal/lab/localcluster/record.go
 export NODE_PROGRAM=$work/reweave
 [ "$state" = unfinished ] || export INIT_PROGRAM=$work/reweave
-go test -tags integration -count 1 -timeout 60m "${@:3}" ./test/commands ./internal/forward ./internal/ops/metersync ./internal/ops/pilot ./internal/lab/play
+go test -tags integration -count 1 -timeout 60m "${@:3}" ./test/commands ./internal/edge/forward ./internal/ops/metersync ./internal/ops/pilot ./internal/lab/play

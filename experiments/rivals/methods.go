@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/repair"
 )
 
 // A rival proposes frames for two or more copies. It may propose frames that

@@ -9,9 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/lab/sim"
 	"fernmoor.example/reweave/internal/lab/sim/score"
+	"fernmoor.example/reweave/internal/repair"
 )
 
 // A method is one row of the comparison. Reweave's own has no propose.

@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
-# Freezes logs of this tree's level in internal/core/shard/testdata/logs, with numbers from FIRST on. The tests of the
+# Freezes logs of this tree's level in internal/shard/testdata/logs, with numbers from FIRST on. The tests of the
 # shard and of the registry write thousands. Going from the smallest, it keeps each that reaches code which no frozen log does.
 #
 #     experiments/shardlogs/freeze.sh FIRST [MOST_KIB]
 set -euo pipefail
 export LC_ALL=C
 root=$(git rev-parse --show-toplevel) number=$1 most=${2:-128}
-work=${WORK:-$(mktemp -d)} shard=internal/core/shard
+work=${WORK:-$(mktemp -d)} shard=internal/shard
 [ -n "${WORK:-}" ] || trap 'rm -rf "$work"' EXIT
 frozen=$root/$shard/testdata/logs
 mkdir -p "$work"/{tree,logs,each}

@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
 # Has release 0.7 raise a directory's logs to level 6, and writes an archive of the results that this tree can go on from.
-# With no arguments it makes internal/core/shard/testdata/raised.zip again.
+# With no arguments it makes internal/shard/testdata/raised.zip again.
 #
 #     experiments/shardlogs/raise.sh [DIRECTORY ARCHIVE]
 set -euo pipefail
-root=$(git rev-parse --show-toplevel) shard=internal/core/shard
+root=$(git rev-parse --show-toplevel) shard=internal/shard
 old=$(realpath "${1:-$root/$shard/testdata/older}") into=$(realpath "${2:-$root/$shard/testdata/raised.zip}")
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT

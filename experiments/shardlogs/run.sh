@@ -6,7 +6,7 @@
 #     experiments/shardlogs/run.sh [COMMIT] [MEDLEYS]
 set -euo pipefail
 root=$(git rev-parse --show-toplevel) commit=${1:-8c77367e} medleys=${2:-200}
-work=${WORK:-$(mktemp -d)} shard=internal/core/shard
+work=${WORK:-$(mktemp -d)} shard=internal/shard
 [ -n "${WORK:-}" ] || trap 'rm -rf "$work"' EXIT
 mkdir -p "$work"/{earlier,this,logs-earlier,logs-this}
 git -C "$root" archive "$commit" | tar -x -C "$work/earlier"

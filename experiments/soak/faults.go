@@ -9,8 +9,8 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/base/loop"
 	"fernmoor.example/reweave/internal/lab/localcluster"
-	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/ops/health"
 	"fernmoor.example/reweave/internal/store/marks"
 )

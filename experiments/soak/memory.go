@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"fernmoor.example/reweave/internal/base/loop"
 	"fernmoor.example/reweave/internal/lab/localcluster"
-	"fernmoor.example/reweave/internal/loop"
 )
 
 const (

@@ -7,19 +7,19 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shard/codec"
-	"fernmoor.example/reweave/internal/core/shard/sessions"
-	"fernmoor.example/reweave/internal/core/shard/table"
+	"fernmoor.example/reweave/internal/shard/codec"
+	"fernmoor.example/reweave/internal/shard/commandpb"
+	"fernmoor.example/reweave/internal/shard/sessions"
+	"fernmoor.example/reweave/internal/shard/table"
 	"fernmoor.example/reweave/internal/store/tablefile"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 // The fleet is imported, and then again, as each sync does.
-func eachCall(enrol func([]*control.SessionRef)) int {
-	refs := make([]*control.SessionRef, inCall)
+func eachCall(enrol func([]*commandpb.SessionRef)) int {
+	refs := make([]*commandpb.SessionRef, inCall)
 	for i := range refs {
-		refs[i] = new(control.SessionRef)
+		refs[i] = new(commandpb.SessionRef)
 	}
 	for from := 0; from < meters; from += inCall {
 		for i, ref := range refs {
@@ -50,9 +50,9 @@ func (s ownDirectory) fill() int {
 }
 
 func (s ownDirectory) ask() int {
-	return eachCall(func(refs []*control.SessionRef) {
+	return eachCall(func(refs []*commandpb.SessionRef) {
 		for _, standing := range s.Enrol(refs).Standings {
-			if standing == control.Standing_STANDING_KNOWN {
+			if standing == commandpb.Standing_STANDING_KNOWN {
 				found++
 			}
 		}
@@ -67,7 +67,7 @@ func (s pebbleDirectory) fill() int {
 }
 
 func (s pebbleDirectory) ask() int {
-	return eachCall(func(refs []*control.SessionRef) {
+	return eachCall(func(refs []*commandpb.SessionRef) {
 		batch := s.NewBatch()
 		for _, ref := range refs {
 			key := binary.BigEndian.AppendUint64(make([]byte, 0, 8), ref.DevEui)

@@ -9,8 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/shard/codec"
-	"fernmoor.example/reweave/internal/core/shard/kept"
+	"fernmoor.example/reweave/internal/shard/codec"
+	"fernmoor.example/reweave/internal/shard/kept"
 	"fernmoor.example/reweave/internal/store/feed"
 )
 

@@ -4,8 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/base/timing"
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
 

@@ -16,9 +16,9 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/quorum"
-	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/base/timing"
+	"fernmoor.example/reweave/internal/cluster/quorum"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/replica/consensus"
 )

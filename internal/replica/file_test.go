@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"testing"
 
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
 	"fernmoor.example/reweave/internal/replica/consensus"
 	"fernmoor.example/reweave/internal/store/vfs"
 	"fernmoor.example/reweave/internal/store/vfs/fake"

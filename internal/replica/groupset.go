@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
 

@@ -15,11 +15,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/base/sparetime"
+	"fernmoor.example/reweave/internal/base/timing"
 	"fernmoor.example/reweave/internal/replica/consensus"
 	"fernmoor.example/reweave/internal/replica/wal"
-	"fernmoor.example/reweave/internal/sparetime"
 	"fernmoor.example/reweave/internal/store/seal"
 	"fernmoor.example/reweave/internal/store/vfs"
 )

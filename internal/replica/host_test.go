@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/base/timing"
 	"fernmoor.example/reweave/internal/replica"
 )
 

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
 

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/base/timing"
 )
 
 // A node is outpaced while its disk is slow and it leaves leading to the others. They

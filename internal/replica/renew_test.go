@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
 )
 
 // hasty is the real process, but for waits of hours, which it cuts short.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
 	"fernmoor.example/reweave/internal/store/seal"
 	"fernmoor.example/reweave/internal/store/vfs"
 )

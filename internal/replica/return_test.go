@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/base/timing"
 	"fernmoor.example/reweave/internal/lab/simulation/virtual"
-	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/reweave/internal/base/loop"
 	"fernmoor.example/reweave/internal/lab/simulation/virtual"
-	"fernmoor.example/reweave/internal/loop"
 )
 
 func TestARoundSharesOneFlush(t *testing.T) {

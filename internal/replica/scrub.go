@@ -5,7 +5,7 @@ import (
 	"io"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/admit"
+	"fernmoor.example/reweave/internal/base/admit"
 	"fernmoor.example/reweave/internal/store/seal"
 	"fernmoor.example/reweave/internal/store/vfs"
 )

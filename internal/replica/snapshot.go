@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/admit"
-	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/admit"
+	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/base/timing"
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
 

@@ -19,7 +19,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/cluster/backuppb"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/ops/provision"
@@ -198,7 +198,7 @@ func TestAdminCallsAreLoggedAndGetNoKey(t *testing.T) {
 	defer conn.Close()
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
-	if _, err := must(control.NewBackupClient(conn).Export(ctx, &control.ExportRequest{})).Recv(); status.Code(err) != codes.PermissionDenied {
+	if _, err := must(backuppb.NewBackupClient(conn).Export(ctx, &backuppb.ExportRequest{})).Recv(); status.Code(err) != codes.PermissionDenied {
 		t.Errorf("an admin who asked for a shard got %v", err)
 	}
 

@@ -13,8 +13,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protodelim"
 
-	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shardmap"
+	"fernmoor.example/reweave/internal/cluster/backuppb"
+	"fernmoor.example/reweave/internal/cluster/shardmap"
 	"fernmoor.example/reweave/internal/ops/backup"
 	"fernmoor.example/reweave/internal/ops/provision"
 )
@@ -27,8 +27,8 @@ func (s *site) cutBackup(key *age.HybridIdentity, shards int) (header, before, a
 	const headerBytes = len("reweave-backup") + 1
 	stream := must(must(zstd.NewReader(nil)).DecodeAll(plain[headerBytes:], nil))
 	messages := bufio.NewReader(bytes.NewReader(stream))
-	s.check(protodelim.UnmarshalFrom(messages, &control.BackupHead{}))
-	for chunk := new(control.Chunk); shards > 0; {
+	s.check(protodelim.UnmarshalFrom(messages, &backuppb.BackupHead{}))
+	for chunk := new(backuppb.Chunk); shards > 0; {
 		if s.check(protodelim.UnmarshalFrom(messages, chunk)); len(chunk.Data) == 0 {
 			shards--
 		}

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/edge/station/semtech/semtechtest"
 	"fernmoor.example/reweave/internal/lab/localcluster"
-	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
 func TestAnAgentOutlivesTheReaderOfItsLog(t *testing.T) {

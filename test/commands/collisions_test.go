@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/edge/station/semtech/semtechtest"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/localcluster"
-	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
 // A factory is given its tag keys by the command, and the firmware knows nothing else of Reweave.

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/shardmap"
+	"fernmoor.example/reweave/internal/cluster/shardmap"
 	"fernmoor.example/reweave/internal/lab/await"
 )
 

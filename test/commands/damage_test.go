@@ -12,9 +12,9 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/ops/tail"
+	"fernmoor.example/reweave/internal/shard/record"
 )
 
 // fillFeed has one meter send so many readings, and returns its shard and each node's first file of them.

@@ -13,9 +13,9 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/edge/station/semtech/semtechtest"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/localcluster"
-	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
 // firmware is how a meter sends one kind of uplink.

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/shard/record"
 )
 
 func TestMetersThatHaveJoinedOftenDoNotStopTheirShard(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/localcluster/clustertest"
 	"fernmoor.example/reweave/internal/lab/long"
-	"fernmoor.example/reweave/internal/server/daybook"
+	"fernmoor.example/reweave/internal/node/daybook"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 

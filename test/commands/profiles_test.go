@@ -12,9 +12,9 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/edge/station/semtech/semtechtest"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/localcluster"
-	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
 // airwaves sends uplinks through an agent, and remembers what should come of them.

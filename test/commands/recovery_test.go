@@ -15,7 +15,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/cluster/peerpb"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/pki"
 )
@@ -250,7 +250,7 @@ func TestAnAcceptedLossRevivesNoStationOrNodeThatAProgramRevoked(t *testing.T) {
 		_, err := must(api.NewStationClient(s.dial(station.ClientTLS())).Offer(s.ctx)).Recv()
 		return status.Code(err)
 	}
-	if _, err := control.NewPeerClient(s.dial(node.ClientTLS())).GetTopology(s.ctx, &api.GetTopologyRequest{}); status.Code(err) != codes.Unauthenticated {
+	if _, err := peerpb.NewPeerClient(s.dial(node.ClientTLS())).GetTopology(s.ctx, &api.GetTopologyRequest{}); status.Code(err) != codes.Unauthenticated {
 		t.Errorf("the revoked node got %v", err)
 	}
 	if greeting(leaked) != codes.Unauthenticated || greeting(sound) != codes.Unauthenticated {

@@ -16,8 +16,8 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/cluster/peerpb"
+	"fernmoor.example/reweave/internal/cluster/topology"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/ops/backup"
 	"fernmoor.example/reweave/internal/ops/provision"
@@ -43,7 +43,7 @@ func TestTheNodesOfTwoRestoresRefuseEachOther(t *testing.T) {
 		return must(client.LoadCredential(dirs[name].NodeCredential(102)))
 	}
 	for name, caller := range map[string]*client.Credential{"unlisted": unlisted, "earlier": nodeOf("earlier"), "new": nodeOf("new"), "later": nodeOf("later")} {
-		_, err := control.NewPeerClient(s.dial(caller.ClientTLS())).GetTopology(s.ctx, &api.GetTopologyRequest{})
+		_, err := peerpb.NewPeerClient(s.dial(caller.ClientTLS())).GetTopology(s.ctx, &api.GetTopologyRequest{})
 		if (status.Code(err) == codes.Unauthenticated) == (name == "new") {
 			t.Errorf("the %s node got %v", name, err)
 		}

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/edge/station/semtech/semtechtest"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/pki"
-	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
 // renew gives the admin and the nodes new credentials, and restarts the nodes.

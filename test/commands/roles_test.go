@@ -16,7 +16,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/cluster/backuppb"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/pki"
 )
@@ -62,7 +62,7 @@ func TestRoleMatrix(t *testing.T) {
 		}
 		return true
 	})
-	if allowed[api.Admin_EraseMeters_FullMethodName] == nil || allowed[control.Backup_Export_FullMethodName] == nil {
+	if allowed[api.Admin_EraseMeters_FullMethodName] == nil || allowed[backuppb.Backup_Export_FullMethodName] == nil {
 		t.Fatalf("the calls are only %v", allowed)
 	}
 	for _, role := range pki.Roles {

@@ -22,7 +22,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/cluster/backuppb"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/ops/backup"
@@ -200,14 +200,14 @@ func TestABackupCredentialGetsNoKeyAndNoReading(t *testing.T) {
 	credential, top := must(pki.LoadCredential(backup.CredentialIn(s.Dir))), must(s.admin.Topology(s.oneStep()))
 	var opened []byte
 	for number, placement := range top.Shards {
-		node := control.NewSchedulerClient(must(grpc.NewClient(s.Node(placement.Nodes[0]).Address, grpc.WithTransportCredentials(credentials.NewTLS(credential.ClientTLS())), grpc.WithNoProxy())))
+		node := backuppb.NewSchedulerClient(must(grpc.NewClient(s.Node(placement.Nodes[0]).Address, grpc.WithTransportCredentials(credentials.NewTLS(credential.ClientTLS())), grpc.WithNoProxy())))
 		for _, own := range []string{"", must(age.GenerateHybridIdentity()).Recipient().String()} {
-			if _, err := must(node.Export(s.oneStep(), &control.ExportRequest{Shard: uint32(number), Recipient: own})).Recv(); status.Code(err) != codes.FailedPrecondition {
+			if _, err := must(node.Export(s.oneStep(), &backuppb.ExportRequest{Shard: uint32(number), Recipient: own})).Recv(); status.Code(err) != codes.FailedPrecondition {
 				t.Errorf("a shard under the caller's own key %q: %v", own, err)
 			}
 		}
 		var sent []byte
-		for stream := must(node.Export(s.oneStep(), &control.ExportRequest{Shard: uint32(number), Recipient: top.Backups.Recipient})); ; {
+		for stream := must(node.Export(s.oneStep(), &backuppb.ExportRequest{Shard: uint32(number), Recipient: top.Backups.Recipient})); ; {
 			chunk, err := stream.Recv()
 			if errors.Is(err, io.EOF) {
 				break

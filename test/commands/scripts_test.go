@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/base/release"
+	"fernmoor.example/reweave/internal/cluster/levels"
 	"fernmoor.example/reweave/internal/lab/await"
-	"fernmoor.example/reweave/internal/release"
 )
 
 func TestWithJSONACommandPrintsNothingElse(t *testing.T) {

@@ -3,9 +3,9 @@ package commands_test
 import (
 	"testing"
 
+	"fernmoor.example/reweave/internal/edge/station/semtech/semtechtest"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/ops/health"
-	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
 func TestStatusListsAnAgentsSpool(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/edge/station/semtech/semtechtest"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/localcluster"
-	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
 // keepRunning starts a program with a credential of its own, for as long as the test lasts.

@@ -13,9 +13,9 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/edge/station/semtech/semtechtest"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/pki"
-	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
 const firstAgent = 0x02fb << 48

@@ -8,8 +8,8 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/lab/audit"
+	"fernmoor.example/reweave/internal/shard/record"
 )
 
 // TestReceiptsTellNothingOfHistory has a station offer copies that only history can

@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/cluster/levels"
 	"fernmoor.example/reweave/internal/lab/audit"
 )
 

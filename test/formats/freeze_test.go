@@ -25,10 +25,10 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/edge/station/semtech/semtechtest"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/pki"
-	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
 var freezeInto = flag.String("freeze", "", "write this release's golden files to a new `directory`; see docs/formats.md")

@@ -18,7 +18,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"fernmoor.example/reweave/api"
-	_ "fernmoor.example/reweave/internal/control" // registers what nodes log and send each other
+	_ "fernmoor.example/reweave/internal/cluster/backuppb" // registers what nodes log and send each other
 )
 
 func protoFiles() (files []protoreflect.FileDescriptor) {

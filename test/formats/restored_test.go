@@ -12,12 +12,12 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/cluster/topology"
+	"fernmoor.example/reweave/internal/edge/station/semtech/semtechtest"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/localcluster/clustertest"
 	"fernmoor.example/reweave/internal/ops/provision"
-	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
 // From v6 on, restored-cluster.zip has a cluster that was restored and is still shut, and the files of a shared agent

@@ -20,9 +20,9 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/localcluster"
+	"fernmoor.example/reweave/internal/node/mesh"
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/replica/consensus"
-	"fernmoor.example/reweave/internal/server/mesh"
 )
 
 // From v3 on, snapshots.zip has what the stored cluster's leaders sent to a node that was wiped, for each group.

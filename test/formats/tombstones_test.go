@@ -11,10 +11,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/lab/await"
-	"fernmoor.example/reweave/internal/server"
-	"fernmoor.example/reweave/internal/server/node"
+	"fernmoor.example/reweave/internal/leader"
+	"fernmoor.example/reweave/internal/node"
+	"fernmoor.example/reweave/internal/node/server"
 )
 
 // From v3 on, a stored cluster once had these meters, with the counters below nextCounter used.
@@ -35,7 +35,7 @@ func (s *site) hastily(steps func()) {
 		nodes.Go(func() {
 			if err := server.Run(ctx, server.Config{
 				Credential: s.nodeCredential(n.ID), Listen: n.Address, Logger: slog.New(slog.DiscardHandler),
-				Settings: node.Settings{Dir: n.Data, StationRate: 1, History: time.Hour, DeadAfter: time.Hour, Pulse: 20 * time.Millisecond},
+				Settings: node.Settings{Dir: n.Data, StationRate: 1, Retention: time.Hour, DeadAfter: time.Hour, Pulse: 20 * time.Millisecond},
 				Sweeping: leader.Sweeping{After: time.Millisecond, Sweep: 20 * time.Millisecond, ArchiveAt: 1},
 			}); err != nil {
 				s.Error(err)

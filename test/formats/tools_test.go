@@ -20,13 +20,13 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/core/shard"
-	"fernmoor.example/reweave/internal/forward"
-	"fernmoor.example/reweave/internal/forward/kafka"
+	"fernmoor.example/reweave/internal/edge/forward"
+	"fernmoor.example/reweave/internal/edge/forward/kafka"
 	"fernmoor.example/reweave/internal/ops/metersync"
 	"fernmoor.example/reweave/internal/ops/pilot"
 	"fernmoor.example/reweave/internal/ops/report"
 	"fernmoor.example/reweave/internal/pki"
+	"fernmoor.example/reweave/internal/shard"
 )
 
 // What the tools store outside a node, as the third release wrote it.

@@ -20,10 +20,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/quorum"
+	"fernmoor.example/reweave/internal/cluster/peerpb"
+	"fernmoor.example/reweave/internal/cluster/quorum"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/replica/consensus"
+	"fernmoor.example/reweave/internal/shard/commandpb"
 )
 
 var le = binary.LittleEndian
@@ -182,7 +183,7 @@ func (n *impostor) until(what string, done func(meshMessage) bool) {
 func (n *impostor) ask(group uint32, kind byte, body []byte, wanted func(reply []byte) bool) {
 	id := []byte{kind, 7: 0}
 	n.until("the wanted reply", func(m meshMessage) bool {
-		if beacon := new(control.Beacon); m.kind == 4 {
+		if beacon := new(peerpb.Beacon); m.kind == 4 {
 			n.check(proto.Unmarshal(m.body, beacon))
 			for _, lead := range beacon.Leads {
 				if lead.Group == group {
@@ -216,7 +217,7 @@ func TestANodeOfVersion1IsUnderstood(t *testing.T) {
 	report := fromHex("40 00 09 0000 92ff f2ff a027be33 04030201 0700000000000000 341200a000008000 0010a5d4e8000000" + strongFrame)
 	n.ask(strongShard, store, report, func(reply []byte) bool { return bytes.Equal(reply, []byte{0}) })
 	n.ask(strongShard, execute, fromHex("7801"), func(reply []byte) bool { // asks for the ends of the feeds
-		result := new(control.Result)
+		result := new(commandpb.Result)
 		return proto.Unmarshal(reply, result) == nil && int(result.End) == delivered(s.storedTotals()[strongShard:strongShard+1])+1
 	})
 	got := s.awaitReading(newSession(0, 2, 0))

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/cluster/levels"
 )
 
 const releasesPage = "docs/releases.md"
@@ -16,7 +16,7 @@ var releaseRow = regexp.MustCompile(`(?m)^\| (\d+\.\d+)[^|]*\| ([^|]+) \| ([^|]+
 func TestTheNewestReleaseIsThisProgramsAndLeadsTheChangelog(t *testing.T) {
 	pages := read(t, ".md")
 	row := releaseRow.FindStringSubmatch(pages[releasesPage])
-	const program = "internal/release/release.go"
+	const program = "internal/base/release/release.go"
 	if !strings.Contains(read(t, program)[program], fmt.Sprintf("Number = %q", row[1])) || row[3] != fmt.Sprint(levels.Newest) {
 		t.Errorf("the program is not release %s with level %s", row[1], row[3])
 	}

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/topology"
-	"fernmoor.example/reweave/internal/server/layout"
+	"fernmoor.example/reweave/internal/cluster/topology"
+	"fernmoor.example/reweave/internal/node/layout"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 

@@ -14,7 +14,7 @@ import (
 	"strconv"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/cluster/topology"
 )
 
 // record is the file that lets a cluster be started again as it was.

@@ -12,7 +12,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/core/shardmap"
+	"fernmoor.example/reweave/internal/cluster/shardmap"
 	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/pki"
 )

@@ -14,8 +14,8 @@ import (
 
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/topology"
-	"fernmoor.example/reweave/internal/hugepage"
+	"fernmoor.example/reweave/internal/base/hugepage"
+	"fernmoor.example/reweave/internal/cluster/topology"
 	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/lab/sim"
 	"fernmoor.example/reweave/internal/ops/provision"

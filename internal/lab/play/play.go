@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/core/shardmap"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/cluster/shardmap"
+	"fernmoor.example/reweave/internal/cluster/topology"
 	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/sim"

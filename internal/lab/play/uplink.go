@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	agent "fernmoor.example/reweave/internal/edge/station"
 	"fernmoor.example/reweave/internal/lab/audit"
-	agent "fernmoor.example/reweave/internal/station"
 )
 
 // Uplink stands between a real agent's outbox and its uplink, and tells an auditor what passes.

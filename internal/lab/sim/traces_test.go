@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"fernmoor.example/reweave/internal/core/history"
-	"fernmoor.example/reweave/internal/core/shard/table"
+	"fernmoor.example/reweave/internal/shard/record"
+	"fernmoor.example/reweave/internal/shard/table"
 )
 
 var traceSources = flag.String("sources", "water gas random water+gas", "what BenchmarkTraceMemory's fleets send; a + mixes sources")
@@ -26,7 +26,7 @@ func BenchmarkTraceMemory(b *testing.B) {
 				}
 				sources, longest = append(sources, source), max(longest, source.ReadingBytes)
 			}
-			traces, random := table.NewPacked(1+history.TraceSize(longest), nil), rand.New(rand.NewPCG(1, 2))
+			traces, random := table.NewPacked(1+record.TraceSize(longest), nil), rand.New(rand.NewPCG(1, 2))
 			traces.Extend(meters)
 			for n := range uint32(24) {
 				for r := range table.Row(meters) {
@@ -35,7 +35,7 @@ func BenchmarkTraceMemory(b *testing.B) {
 					if fcnt := source.reading(reading, streamDevice.draw(1, uint64(r)), n); random.IntN(100) >= 3 {
 						row := traces.Edit(r)
 						row[0] = byte(len(reading))
-						history.Trace(row[1:][:history.TraceSize(len(reading))]).Push(fcnt+uint32(r)*7919, reading)
+						record.Trace(row[1:][:record.TraceSize(len(reading))]).Push(fcnt+uint32(r)*7919, reading)
 					}
 					if r%1000 == 0 {
 						traces.ShrinkToFit()

@@ -4,7 +4,7 @@ import (
 	"sort"
 	"time"
 
-	"fernmoor.example/reweave/internal/server/hosted"
+	"fernmoor.example/reweave/internal/node/hosted"
 )
 
 // ages says when a shard's verdicts were written, on its own clock.

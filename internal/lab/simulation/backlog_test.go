@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/reweave/internal/base/loop"
 	"fernmoor.example/reweave/internal/lab/sim"
-	"fernmoor.example/reweave/internal/loop"
 )
 
 const bookmarked = "meter: has a bookmark in its backlog"

@@ -13,9 +13,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/loop"
-	"fernmoor.example/reweave/internal/server/hosted"
+	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/cluster/backuppb"
+	"fernmoor.example/reweave/internal/node/hosted"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 
@@ -129,14 +129,14 @@ func TestASlowBackupDropsNoVoter(t *testing.T) {
 
 // trickle is a backup's stream, just fast enough not to count as stalled.
 type trickle struct {
-	control.Backup_ExportServer
+	backuppb.Backup_ExportServer
 	life *life
 	ctx  context.Context
 }
 
 func (s trickle) Context() context.Context { return s.ctx }
 
-func (s trickle) Send(*control.Chunk) error {
+func (s trickle) Send(*backuppb.Chunk) error {
 	loop.Sleep(s.ctx, s.life, 25*time.Second)
 	return s.ctx.Err()
 }
@@ -151,7 +151,7 @@ func TestABackupEndsBeforeTheLogOutgrowsItsShare(t *testing.T) {
 		var err error
 		l.Go(func() {
 			defer cancel()
-			err = l.node.Backup().Export(&control.ExportRequest{}, trickle{life: l, ctx: ctx})
+			err = l.node.Backup().Export(&backuppb.ExportRequest{}, trickle{life: l, ctx: ctx})
 		})
 		c.await("the end of the export", 20*time.Second, func() bool { return ctx.Err() != nil })
 		if status.Code(err) != codes.ResourceExhausted {

@@ -16,15 +16,15 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/repair"
-	"fernmoor.example/reweave/internal/core/shard"
-	"fernmoor.example/reweave/internal/core/shard/leader"
-	"fernmoor.example/reweave/internal/core/space"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/cluster/space"
+	"fernmoor.example/reweave/internal/cluster/topology"
 	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/lab/simulation/virtual"
-	"fernmoor.example/reweave/internal/loop"
-	"fernmoor.example/reweave/internal/server/hosted"
+	"fernmoor.example/reweave/internal/leader"
+	"fernmoor.example/reweave/internal/node/hosted"
+	"fernmoor.example/reweave/internal/repair"
+	"fernmoor.example/reweave/internal/shard/view"
 )
 
 var (
@@ -89,7 +89,7 @@ type shape struct {
 	keptBytesRaised           bool
 	recentBytes, waitingBytes int
 	sweeping                  leader.Sweeping
-	limits                    shard.Limits
+	limits                    view.Limits
 	// coresFill has every node measure its cores, which are full from fullFrom on for fullFor, and otherwise idle.
 	coresFill         bool
 	fullFrom, fullFor time.Duration
@@ -428,7 +428,7 @@ func (c *cluster) drain() {
 		for _, shard := range c.shardMap().All() {
 			for _, id := range c.topology().Shards[shard].Nodes {
 				from := c.archive.cursors[shard]
-				if c.hasAllHistory() {
+				if c.hasAllRetained() {
 					c.see("history: is read again")
 					from = 0
 					c.readVerdictsAfresh(id, uint32(shard))
@@ -446,9 +446,9 @@ func (c *cluster) backlogTime() time.Duration {
 	return audit.Hold * time.Duration(c.history.Pending().Unacked) / time.Duration(atOnce)
 }
 
-// hasAllHistory reports whether nothing has yet been old enough to delete, and every disk has had room for it.
+// hasAllRetained reports whether nothing has yet been old enough to delete, and every disk has had room for it.
 // That is known only of a random run, whose faults say what they spoil.
-func (c *cluster) hasAllHistory() bool {
+func (c *cluster) hasAllRetained() bool {
 	const fits = 10_000 // verdicts, on each shard's part of a disk
 	return c.nextFault != nil && !c.replicas.forked && c.calendar()+clockSlack < c.keepHistory && c.history.Progress().Verdicts < fits*int64(c.shards) && c.diskBytes >= int64(len(c.shardMap().All()))*16<<20 &&
 		!c.anySpoilt()

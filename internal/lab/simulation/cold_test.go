@@ -12,12 +12,12 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/shard/leader"
-	"fernmoor.example/reweave/internal/core/shard/record"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/cluster/topology"
 	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/long"
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/leader"
+	"fernmoor.example/reweave/internal/shard/record"
 	"fernmoor.example/reweave/internal/store/vfs"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )

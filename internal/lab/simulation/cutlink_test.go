@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/base/timing"
 	"fernmoor.example/reweave/internal/lab/sim"
+	"fernmoor.example/reweave/internal/shard/commandpb"
 )
 
 // withPairs runs a script on three nodes that all lead shards. hear gives each frame two copies, of which one has a damaged address.
@@ -71,7 +71,7 @@ func TestAnEndOfACutLinkSendsConsumersElsewhereAtOnce(t *testing.T) {
 		c.wait(timing.Cut + time.Second)
 		c.do("calls on a name", func() {
 			for i := range 3 {
-				feed, ticket := api.NewFeedClient(channel{c.clients, uint32(i + 1), operator}), new(control.Ticket)
+				feed, ticket := api.NewFeedClient(channel{c.clients, uint32(i + 1), operator}), new(commandpb.Ticket)
 				if given, err := feed.GetConsumerTicket(c.ctx, &api.GetConsumerTicketRequest{}); ticket.UnmarshalVT(given.GetTicket()) != nil || len(ticket.Clocks) != 3 {
 					c.fail("asked for a ticket, node %d gives the clocks %v: %v", i+1, ticket.Clocks, err)
 				}

@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/levels"
-	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/cluster/levels"
+	"fernmoor.example/reweave/internal/leader"
 )
 
 func (c *cluster) chance(p float64) bool { return c.Float64() < p }

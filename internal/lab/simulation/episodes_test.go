@@ -9,8 +9,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/levels"
-	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/base/timing"
+	"fernmoor.example/reweave/internal/cluster/levels"
 	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )

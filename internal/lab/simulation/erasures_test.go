@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
 )
 
 // This file is the model of erasing a meter: that its records are withheld afterwards, and nobody else's.

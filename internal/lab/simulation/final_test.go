@@ -11,9 +11,9 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/levels"
-	"fernmoor.example/reweave/internal/loop"
-	"fernmoor.example/reweave/internal/server/hosted"
+	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/cluster/levels"
+	"fernmoor.example/reweave/internal/node/hosted"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 

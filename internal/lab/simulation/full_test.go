@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/space"
-	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/base/timing"
+	"fernmoor.example/reweave/internal/cluster/space"
 	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/long"
 )

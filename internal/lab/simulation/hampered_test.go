@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/repair"
-	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/base/timing"
 	"fernmoor.example/reweave/internal/lab/sim"
+	"fernmoor.example/reweave/internal/repair"
 )
 
 func TestRepairsOutlastAShardThatWaits(t *testing.T) {

@@ -12,7 +12,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/cluster/peerpb"
+	"fernmoor.example/reweave/internal/shard/commandpb"
 )
 
 // What the operator asks is checked against what the consumers have received.
@@ -97,7 +98,7 @@ func (c *cluster) inquire() {
 		return
 	}
 	c.checkAccounts()
-	if c.hasAllHistory() && c.lastOfFleet != nil {
+	if c.hasAllRetained() && c.lastOfFleet != nil {
 		c.explain(c.lastOfFleet)
 	}
 }
@@ -170,15 +171,15 @@ func TestNoFormerLeaderCorrectsWithAnOldKey(t *testing.T) {
 		c.do("the correction", func() {
 			row := listing(r.eui, r.Session)
 			c.beforePut(r.session, row, false)
-			ticket := &control.Ticket{Clocks: map[uint32]uint64{}} // GetTicket would wait until the former leader knows better
+			ticket := &commandpb.Ticket{Clocks: map[uint32]uint64{}} // GetTicket would wait until the former leader knows better
 			for _, m := range c.machines {
 				if m != former {
-					clock, err := control.NewPeerClient(channel{c.clients, m.id, operator}).GetClock(c.ctx, &api.GetTicketRequest{})
+					clock, err := peerpb.NewPeerClient(channel{c.clients, m.id, operator}).GetClock(c.ctx, &api.GetTicketRequest{})
 					c.check(err)
 					ticket.Clocks[m.id] = clock.Now
 				}
 			}
-			_, err := api.NewAdminClient(channel{c.clients, other.id, operator}).PutMeters(c.ctx, &api.PutMetersRequest{Meters: []*api.Meter{row}, Ticket: control.Encode(ticket)})
+			_, err := api.NewAdminClient(channel{c.clients, other.id, operator}).PutMeters(c.ctx, &api.PutMetersRequest{Meters: []*api.Meter{row}, Ticket: commandpb.Encode(ticket)})
 			c.check(err)
 			found, err := api.NewAdminClient(channel{c.clients, former.id, operator}).CorrectReadings(c.ctx, &api.CorrectReadingsRequest{Readings: []*api.Reading{g.reading}})
 			if err == nil && len(found.Readings) == 0 {

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/base/timing"
+	"fernmoor.example/reweave/internal/cluster/topology"
 	"fernmoor.example/reweave/internal/lab/long"
-	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 

@@ -14,12 +14,12 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/topology"
-	"fernmoor.example/reweave/internal/loop"
-	"fernmoor.example/reweave/internal/server/hosted"
-	"fernmoor.example/reweave/internal/server/layout"
-	"fernmoor.example/reweave/internal/server/node"
+	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/cluster/peerpb"
+	"fernmoor.example/reweave/internal/cluster/topology"
+	"fernmoor.example/reweave/internal/node"
+	"fernmoor.example/reweave/internal/node/hosted"
+	"fernmoor.example/reweave/internal/node/layout"
 	"fernmoor.example/reweave/internal/store/marks"
 	"fernmoor.example/reweave/internal/store/vfs"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
@@ -187,7 +187,7 @@ func (m *machine) start() {
 	l.Skew, l.numbers, l.forgotten = c.leapt+m.skew, map[*hosted.Shard]int{}, map[*hosted.Shard]uint64{}
 	m.life, m.off, l.Expects = l, false, l.exitsForItsLog
 	cfg := node.Config{
-		Settings: node.Settings{Dir: dataDir, StationRate: 5000, History: c.keepHistory, KeptBytes: c.keptRoom(), DeadAfter: c.deadAfter, KeepVote: c.keepVote, Pulse: c.pulse},
+		Settings: node.Settings{Dir: dataDir, StationRate: 5000, Retention: c.keepHistory, KeptBytes: c.keptRoom(), DeadAfter: c.deadAfter, KeepVote: c.keepVote, Pulse: c.pulse},
 		ID:       m.id, Cores: 2, FeedSegmentBlocks: feedSegmentBlocks, RecentBytes: c.recentBytes, LogSizedFor: c.logSizedFor, Sweeping: c.sweeping, Limits: c.limits,
 		WaitingBytes: c.waitingBytes, WithoutModels: !c.predictable, Inspect: func(in hosted.Inspection) {
 			l.entrySizes = append(l.entrySizes, len(in.Entry))
@@ -413,14 +413,14 @@ func (l *life) Dial(ctx context.Context, to uint32, protocol string) (net.Conn, 
 	return e, nil
 }
 
-func (l *life) Peer(id, _ uint32) (control.PeerClient, error) {
-	return control.NewPeerClient(channel{l.host, id, operator}), nil
+func (l *life) Peer(id, _ uint32) (peerpb.PeerClient, error) {
+	return peerpb.NewPeerClient(channel{l.host, id, operator}), nil
 }
 
 func (l *life) AskTopology(ctx context.Context) *api.Topology {
 	ctx, cancel := l.WithTimeout(ctx, time.Second)
 	defer cancel()
-	top, err := control.NewPeerClient(channel{l.host, l.c.anyMachine().id, operator}).GetTopology(ctx, &api.GetTopologyRequest{})
+	top, err := peerpb.NewPeerClient(channel{l.host, l.c.anyMachine().id, operator}).GetTopology(ctx, &api.GetTopologyRequest{})
 	if err != nil {
 		return &api.Topology{}
 	}

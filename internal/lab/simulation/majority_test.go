@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
 )
 
 // throughFaults plays faults that may overlap, and heals them. Unlike withoutMajority, it stops the

@@ -8,11 +8,11 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/levels"
-	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/cluster/levels"
 	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/lab/sim"
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/shard/record"
 )
 
 // The fleet is the steady traffic of a run: meters that send in turn, each of whose

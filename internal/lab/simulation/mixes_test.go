@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/leader"
 )
 
 // mix narrows the random runs to one kind of trouble, which they then meet many times as often.

@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"fernmoor.example/reweave/internal/base/loop"
 	"fernmoor.example/reweave/internal/lab/simulation/virtual"
-	"fernmoor.example/reweave/internal/loop"
 )
 
 // A packet that cannot be delivered is tried again as TCP would, for a while.

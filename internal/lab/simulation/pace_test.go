@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/fitness"
-	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/core/topology"
-	"fernmoor.example/reweave/internal/server/hosted"
+	"fernmoor.example/reweave/internal/base/timing"
+	"fernmoor.example/reweave/internal/cluster/fitness"
+	"fernmoor.example/reweave/internal/cluster/topology"
+	"fernmoor.example/reweave/internal/node/hosted"
 )
 
 // A processor works on each byte that it receives, and on each that it applies. A leader has also checked those, and

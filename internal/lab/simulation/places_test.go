@@ -3,8 +3,8 @@ package simulation
 import (
 	"slices"
 
-	"fernmoor.example/reweave/internal/core/shard/record"
-	"fernmoor.example/reweave/internal/server/hosted"
+	"fernmoor.example/reweave/internal/node/hosted"
+	"fernmoor.example/reweave/internal/shard/record"
 )
 
 // excuseLostPlaces follows each entry. It forgoes a frame only if this very entry has closed its counter, the shard has

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/reweave/internal/hugepage"
+	"fernmoor.example/reweave/internal/base/hugepage"
 	"fernmoor.example/reweave/internal/lab/long"
 	"fernmoor.example/reweave/internal/lab/sweep"
 )

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/cluster/topology"
 )
 
 func TestNodesServeWhileTheyRebuildALostOnesReplicas(t *testing.T) {

@@ -12,8 +12,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/loop"
-	"fernmoor.example/reweave/internal/server/hosted"
+	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/derived"
+	"fernmoor.example/reweave/internal/node/hosted"
 	"fernmoor.example/reweave/internal/store/feed"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
@@ -111,7 +112,7 @@ func (l *life) inspect(in hosted.Inspection) {
 		now.totals, now.digest = in.State.Totals(), in.State.Digest()
 		if c.replicas.at[at] == nil { // the others must have the same digest
 			c.checkState(in)
-			if _, bookmarks := in.State.Traces(); bookmarks > 0 {
+			if _, bookmarks := derived.Of(in.State).Traces(); bookmarks > 0 {
 				c.see(bookmarked)
 			}
 		}

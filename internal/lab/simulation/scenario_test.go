@@ -14,11 +14,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/base/timing"
+	"fernmoor.example/reweave/internal/cluster/peerpb"
+	"fernmoor.example/reweave/internal/cluster/topology"
 	"fernmoor.example/reweave/internal/lab/long"
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/shard/commandpb"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 
@@ -41,7 +42,7 @@ func (c *cluster) statusOf(m *machine) (s *api.NodeStatus) {
 	c.do("a status", func() {
 		ctx, cancel := c.clients.WithTimeout(c.ctx, time.Second)
 		defer cancel()
-		s, _ = control.NewPeerClient(channel{c.clients, m.id, operator}).GetStatus(ctx, &api.StatusRequest{})
+		s, _ = peerpb.NewPeerClient(channel{c.clients, m.id, operator}).GetStatus(ctx, &api.StatusRequest{})
 	})
 	return s
 }
@@ -295,9 +296,9 @@ func (c *cluster) overtakeCommand(registerIsLate bool, meanwhile func(leader *ma
 	}
 	feed, request := api.NewFeedClient(channel{c.clients, via.id, operator}), &api.ConsumerRequest{Name: "brief"}
 	register := func(ctx context.Context, r *api.ConsumerRequest) (*api.Consumer, error) { return feed.Register(ctx, r) }
-	late, later, write := register, unregisterThrough(feed), &control.Command{Op: &control.Command_Register{Register: request.Name}}
+	late, later, write := register, unregisterThrough(feed), &commandpb.Command{Op: &commandpb.Command_Register{Register: request.Name}}
 	if !registerIsLate {
-		late, later, write.Op = later, late, &control.Command_Unregister{Unregister: request.Name}
+		late, later, write.Op = later, late, &commandpb.Command_Unregister{Unregister: request.Name}
 		c.do("a consumer", func() {
 			_, err := feed.Register(c.ctx, request)
 			c.check(err)
@@ -305,7 +306,7 @@ func (c *cluster) overtakeCommand(registerIsLate bool, meanwhile func(leader *ma
 	}
 	var lateErr error
 	c.chores.Go(func() { _, lateErr = late(c.ctx, request) })
-	encoded := control.Encode(write)
+	encoded := commandpb.Encode(write)
 	onItsWay := func() bool {
 		return slices.ContainsFunc(via.life.ends, func(e *end) bool {
 			return e.far.id == leader.id && slices.ContainsFunc(e.inFlight, func(p packet) bool { return bytes.Contains(p.data, encoded) })

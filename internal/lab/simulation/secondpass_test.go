@@ -8,9 +8,9 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/repair"
-	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/base/timing"
 	"fernmoor.example/reweave/internal/lab/sim"
+	"fernmoor.example/reweave/internal/repair"
 )
 
 // secondChance is some meters' transmissions that only a second pass can recover. The fleet beside them is undamaged, so no other reading is rebuilt.

@@ -13,7 +13,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/shard/record"
 )
 
 // This file is docs/meters.md and promise 3 as a model. The reading of every frame that has an

@@ -6,17 +6,17 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/topology"
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/cluster/peerpb"
+	"fernmoor.example/reweave/internal/cluster/topology"
 	"fernmoor.example/reweave/internal/ops/health"
 )
 
 // delayStatus makes a node take so much longer over its status, while it does all its other work.
 func (m *machine) delayStatus(by time.Duration) {
 	l := m.life
-	answer := l.handlers[control.Peer_GetStatus_FullMethodName]
-	l.handlers[control.Peer_GetStatus_FullMethodName] = func(c *call) error {
+	answer := l.handlers[peerpb.Peer_GetStatus_FullMethodName]
+	l.handlers[peerpb.Peer_GetStatus_FullMethodName] = func(c *call) error {
 		loop.Sleep(c.ctx, l, by)
 		return answer(c)
 	}

@@ -12,7 +12,7 @@ import (
 	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/lab/long"
 	"fernmoor.example/reweave/internal/lab/sim"
-	"fernmoor.example/reweave/internal/server/hosted"
+	"fernmoor.example/reweave/internal/node/hosted"
 )
 
 // Here each pause lasts exactly as long as it should, which no real machine ensures.

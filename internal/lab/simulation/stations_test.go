@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/base/timing"
 	"fernmoor.example/reweave/internal/lab/audit"
-	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/pki"
 )
 

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/base/timing"
+	"fernmoor.example/reweave/internal/cluster/peerpb"
 	"fernmoor.example/reweave/internal/lab/long"
-	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/ops/health"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
@@ -159,7 +159,7 @@ func TestAStatusWaitsForNoRead(t *testing.T) {
 		c.do("a status", func() {
 			ctx, cancel := c.clients.WithTimeout(c.ctx, time.Second)
 			defer cancel()
-			_, err := control.NewPeerClient(channel{c.clients, m.id, operator}).GetStatus(ctx, &api.StatusRequest{Detail: true})
+			_, err := peerpb.NewPeerClient(channel{c.clients, m.id, operator}).GetStatus(ctx, &api.StatusRequest{Detail: true})
 			c.check(err)
 		})
 		m.disk.Fault = m.fault

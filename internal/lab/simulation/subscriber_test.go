@@ -12,8 +12,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/base/timing"
 )
 
 const subscriptionName = "alarms"

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
 )
 
 // A removal with no ticket is held up on its way, as by a paused node, while the meter is imported again.

@@ -12,9 +12,9 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/base/loop"
 	"fernmoor.example/reweave/internal/lab/long"
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/leader"
 )
 
 const lodgerReturns = "meter: is added again"

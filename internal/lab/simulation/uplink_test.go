@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/absence"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/cluster/absence"
+	"fernmoor.example/reweave/internal/cluster/topology"
 )
 
 func threeZones(s *shape) { s.nodes, s.zones, s.shards, s.deadAfter = 6, 3, 4, 4*time.Second }

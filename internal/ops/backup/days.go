@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/cluster/peerpb"
+	"fernmoor.example/reweave/internal/cluster/topology"
+	"fernmoor.example/reweave/internal/node/daybook"
 	"fernmoor.example/reweave/internal/ops/provision"
-	"fernmoor.example/reweave/internal/server/daybook"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -25,7 +25,7 @@ func copyDays(ctx context.Context, w *writer, nodes map[uint32]node) error {
 	holders, silent := map[uint32][]uint32{}, map[uint32]error{}
 	for _, id := range slices.Sorted(maps.Keys(nodes)) {
 		asking, cancel := context.WithTimeout(ctx, dayPatience)
-		list, err := nodes[id].ListDays(asking, &control.ListDaysRequest{})
+		list, err := nodes[id].ListDays(asking, &peerpb.ListDaysRequest{})
 		if cancel(); err != nil {
 			silent[id] = err
 		}
@@ -37,14 +37,14 @@ func copyDays(ctx context.Context, w *writer, nodes map[uint32]node) error {
 		return fmt.Errorf("no node gives its day book: %w", errors.Join(slices.Collect(maps.Values(silent))...))
 	}
 	for _, day := range slices.Sorted(maps.Keys(holders)) {
-		var d *control.Day
+		var d *peerpb.Day
 		var err error
 		for _, id := range holders[day] {
 			if err = silent[id]; err != nil {
 				continue
 			}
 			asking, cancel := context.WithTimeout(ctx, dayPatience)
-			if d, err = nodes[id].GetDay(asking, &control.DayRequest{Day: day}); asking.Err() != nil {
+			if d, err = nodes[id].GetDay(asking, &peerpb.DayRequest{Day: day}); asking.Err() != nil {
 				silent[id] = err
 			}
 			if cancel(); err == nil {
@@ -61,13 +61,13 @@ func copyDays(ctx context.Context, w *writer, nodes map[uint32]node) error {
 			return err
 		}
 	}
-	return w.write(&control.Day{})
+	return w.write(&peerpb.Day{})
 }
 
 // restoreDays gives every node the whole book.
 func (r *restorer) restoreDays(dir provision.Dir, from *reader) error {
 	for {
-		d := new(control.Day)
+		d := new(peerpb.Day)
 		if err := from.read(d); err != nil || d.Day == 0 {
 			return err
 		}

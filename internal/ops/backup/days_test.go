@@ -13,7 +13,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/grpc"
 
-	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/cluster/peerpb"
 )
 
 // bookNode has the days 1 to 3, of which it cannot read those from badFrom on.
@@ -23,13 +23,13 @@ type bookNode struct {
 	hangs   bool
 }
 
-func (bookNode) ListDays(context.Context, *control.ListDaysRequest, ...grpc.CallOption) (*control.DayList, error) {
-	return &control.DayList{AsOfUnixMs: map[uint32]int64{1: 1, 2: 1, 3: 1}}, nil
+func (bookNode) ListDays(context.Context, *peerpb.ListDaysRequest, ...grpc.CallOption) (*peerpb.DayList, error) {
+	return &peerpb.DayList{AsOfUnixMs: map[uint32]int64{1: 1, 2: 1, 3: 1}}, nil
 }
 
-func (n bookNode) GetDay(ctx context.Context, r *control.DayRequest, _ ...grpc.CallOption) (*control.Day, error) {
+func (n bookNode) GetDay(ctx context.Context, r *peerpb.DayRequest, _ ...grpc.CallOption) (*peerpb.Day, error) {
 	if r.Day < n.badFrom {
-		return &control.Day{Day: r.Day}, nil
+		return &peerpb.Day{Day: r.Day}, nil
 	} else if n.hangs {
 		<-ctx.Done()
 	}
@@ -49,7 +49,7 @@ func TestADayThatOneNodeCannotReadComesFromAnother(t *testing.T) {
 			unpacked, _ := zstd.NewReader(&file, zstd.WithDecoderConcurrency(1))
 			defer unpacked.Close()
 			var days []uint32
-			for from, d := (&reader{messages: bufio.NewReader(unpacked)}), new(control.Day); from.read(d) == nil && d.Day != 0; {
+			for from, d := (&reader{messages: bufio.NewReader(unpacked)}), new(peerpb.Day); from.read(d) == nil && d.Day != 0; {
 				days = append(days, d.Day)
 			}
 			if !slices.Equal(days, []uint32{1, 2}) {

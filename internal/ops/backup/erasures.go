@@ -9,10 +9,11 @@ import (
 
 	"filippo.io/age"
 
-	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/cluster/backuppb"
+	"fernmoor.example/reweave/internal/node/hosted"
 	"fernmoor.example/reweave/internal/ops/backup/place"
-	"fernmoor.example/reweave/internal/server/hosted"
+	"fernmoor.example/reweave/internal/shard"
+	"fernmoor.example/reweave/internal/shard/commandpb"
 	"fernmoor.example/reweave/internal/store/envelope"
 )
 
@@ -21,11 +22,11 @@ type erasureRecords struct {
 	shelf Shelf
 	keys  []age.Identity
 	names []string
-	read  map[string]*control.ErasureRecord
+	read  map[string]*backuppb.ErasureRecord
 }
 
 // other returns all but the known ones, oldest first.
-func (e *erasureRecords) other(ctx context.Context, known []string) (records []*control.ErasureRecord, _ error) {
+func (e *erasureRecords) other(ctx context.Context, known []string) (records []*backuppb.ErasureRecord, _ error) {
 	for _, name := range e.names {
 		if _, found := slices.BinarySearch(known, name); found {
 			continue
@@ -39,16 +40,16 @@ func (e *erasureRecords) other(ctx context.Context, known []string) (records []*
 		}
 		records = append(records, e.read[name])
 	}
-	slices.SortFunc(records, func(a, b *control.ErasureRecord) int { return cmp.Compare(a.UnixMs, b.UnixMs) })
+	slices.SortFunc(records, func(a, b *backuppb.ErasureRecord) int { return cmp.Compare(a.UnixMs, b.UnixMs) })
 	return records, nil
 }
 
-func (e *erasureRecords) open(ctx context.Context, name string) (*control.ErasureRecord, error) {
+func (e *erasureRecords) open(ctx context.Context, name string) (*backuppb.ErasureRecord, error) {
 	sealed, err := place.Read(ctx, e.shelf, name)
 	if err != nil {
 		return nil, err
 	}
-	record := new(control.ErasureRecord)
+	record := new(backuppb.ErasureRecord)
 	encoded, err := envelope.Open(sealed, e.keys...)
 	if errors.As(err, new(*age.NoIdentityMatchError)) {
 		return nil, fmt.Errorf("%w: give that with another --backup-key", errKey)
@@ -59,13 +60,13 @@ func (e *erasureRecords) open(ctx context.Context, name string) (*control.Erasur
 }
 
 // repeatErasures gives a shard the records, with the addresses and keys that it or its descendants have.
-func (r *restorer) repeatErasures(replica hosted.RestoredShard, number int, records []*control.ErasureRecord) error {
+func (r *restorer) repeatErasures(replica hosted.RestoredShard, number int, records []*backuppb.ErasureRecord) error {
 	isOthers := func(addr uint32) bool { return !slices.Contains(r.shards.Lineage(int(r.shardOf(addr))), number) }
-	own := make([]*control.ErasureRecord, len(records))
+	own := make([]*backuppb.ErasureRecord, len(records))
 	for i, record := range records {
-		own[i] = &control.ErasureRecord{UnixMs: record.UnixMs, Epoch: record.Epoch, SparesLater: record.SparesLater, DevEuis: slices.Compact(slices.Sorted(slices.Values(record.DevEuis)))}
-		own[i].Addresses = slices.DeleteFunc(slices.Clone(record.Addresses), func(ref *control.SessionRef) bool { return isOthers(ref.DevAddr) })
-		own[i].Keys = slices.DeleteFunc(slices.Clone(record.Keys), func(key *control.ErasedKey) bool { return isOthers(key.DevAddr) })
+		own[i] = &backuppb.ErasureRecord{UnixMs: record.UnixMs, Epoch: record.Epoch, SparesLater: record.SparesLater, DevEuis: slices.Compact(slices.Sorted(slices.Values(record.DevEuis)))}
+		own[i].Addresses = slices.DeleteFunc(slices.Clone(record.Addresses), func(ref *commandpb.SessionRef) bool { return isOthers(ref.DevAddr) })
+		own[i].Keys = slices.DeleteFunc(slices.Clone(record.Keys), func(key *commandpb.ErasedKey) bool { return isOthers(key.DevAddr) })
 		for _, eui := range record.DevEuis {
 			r.Erased[eui] = true
 		}

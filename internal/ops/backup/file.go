@@ -5,12 +5,12 @@
 //
 //	| "reweave-backup" | version (1) | a zstd stream |
 //
-// The stream is protobuf messages, each after its length as a varint: a control.BackupHead,
+// The stream is protobuf messages, each after its length as a varint: a backuppb.BackupHead,
 // and then for each live or sealed shard in turn the control.Chunks of its snapshot, and an empty one.
 // If the head says so, the control.Days of a day book follow, and an empty one.
 //
 // Version 1 is under a passphrase. Version 2 is a scheduled backup, under a public key. In that, a
-// control.KnownErasures comes before each shard's chunks, and those together are an envelope of the snapshot.
+// backuppb.KnownErasures comes before each shard's chunks, and those together are an envelope of the snapshot.
 package backup
 
 import (
@@ -28,7 +28,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/cluster/backuppb"
 )
 
 const (
@@ -125,7 +125,7 @@ func (r *reader) end() error {
 // snapshot reads the next shard's.
 type snapshot struct {
 	*reader
-	chunk control.Chunk
+	chunk backuppb.Chunk
 	ended bool
 }
 

@@ -10,7 +10,7 @@ import (
 
 	"filippo.io/age"
 
-	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/cluster/backuppb"
 )
 
 func must[T any](v T, err error) T {
@@ -37,7 +37,7 @@ func TestEveryCutOrChangeIsRefused(t *testing.T) {
 	_, _ = source.Read(content)
 	var file bytes.Buffer
 	w := must(newWriter(&file, key.Recipient(), manual))
-	if err := errors.Join(w.write(&control.Chunk{Data: content[:9]}), w.write(&control.Chunk{Data: content[9:]}), w.write(&control.Chunk{}), w.close()); err != nil {
+	if err := errors.Join(w.write(&backuppb.Chunk{Data: content[:9]}), w.write(&backuppb.Chunk{Data: content[9:]}), w.write(&backuppb.Chunk{}), w.close()); err != nil {
 		t.Fatal(err)
 	}
 	whole := file.Bytes()

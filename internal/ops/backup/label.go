@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/topology"
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/cluster/topology"
 	"fernmoor.example/reweave/internal/ops/backup/place"
 	"fernmoor.example/reweave/internal/pki"
 )

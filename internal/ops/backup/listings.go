@@ -4,8 +4,8 @@ import (
 	"hash/maphash"
 	"slices"
 
-	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/shard"
+	"fernmoor.example/reweave/internal/shard/commandpb"
 )
 
 // listings mends what a backup tears. A put lists a session in its meter's home shard, and then stores it in its own.
@@ -16,7 +16,7 @@ type listings struct {
 	awaited map[uint32][]uint64 // hashes of sessions, by the shard that stores them
 }
 
-func (l listings) hash(ref *control.SessionRef) uint64 {
+func (l listings) hash(ref *commandpb.SessionRef) uint64 {
 	return maphash.Comparable(l.seed, [2]uint64{ref.DevEui, uint64(ref.DevAddr)<<32 | uint64(ref.ShortId)})
 }
 
@@ -25,7 +25,7 @@ func (r *restorer) endUnlisted(state shard.Restoring, number uint32) {
 	listed := r.listings.awaited[number]
 	delete(r.listings.awaited, number)
 	slices.Sort(listed)
-	var unlisted []*control.SessionRef
+	var unlisted []*commandpb.SessionRef
 	for ref := range state.LiveSessions() {
 		if _, found := slices.BinarySearch(listed, r.listings.hash(ref)); !found && r.shards.Home(ref.DevEui) < int(number) {
 			unlisted, r.Torn = append(unlisted, ref), append(r.Torn, ref.DevEui)

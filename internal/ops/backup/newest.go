@@ -10,7 +10,7 @@ import (
 
 	"filippo.io/age"
 
-	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/cluster/backuppb"
 	"fernmoor.example/reweave/internal/ops/backup/place"
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/store/envelope"
@@ -36,7 +36,7 @@ func (s Shelf) WithNewest(ctx context.Context, choice Choice, use func(name stri
 	if len(backups) == 0 && choice.Name != "" {
 		return fmt.Errorf("it has no backup %s: see 'reweave backups list'", choice.Name)
 	}
-	erasures := &erasureRecords{s, choice.Keys, contents.erasureNames(), map[string]*control.ErasureRecord{}}
+	erasures := &erasureRecords{s, choice.Keys, contents.erasureNames(), map[string]*backuppb.ErasureRecord{}}
 	for i, stored := range backups {
 		file, err := s.Open(ctx, stored.Name)
 		if err != nil {

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"fernmoor.example/reweave/internal/server/hosted"
+	"fernmoor.example/reweave/internal/node/hosted"
 )
 
 // These checks refuse a restore after which a witness would lack readings for good. AcceptRepeats waives none, since it accepts no loss.

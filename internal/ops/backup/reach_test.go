@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/recall"
+	"fernmoor.example/reweave/internal/edge/recall"
 )
 
 // A gateway with 64 MB gives its memory 8. The site is lost just before the next backup, a slow one, would have been stored.

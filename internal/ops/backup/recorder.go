@@ -14,8 +14,8 @@ import (
 	"google.golang.org/grpc"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/cluster/backuppb"
 	"fernmoor.example/reweave/internal/ops/backup/place"
 )
 
@@ -58,9 +58,9 @@ type recorder struct {
 }
 
 // serve asks one node until ctx ends.
-func (r recorder) serve(ctx context.Context, id uint32, node control.SchedulerClient, top *api.Topology) {
+func (r recorder) serve(ctx context.Context, id uint32, node backuppb.SchedulerClient, top *api.Topology) {
 	const patience, mostBytes = time.Minute, 64 << 20
-	request, complaint := &control.AwaitErasuresRequest{Place: top.Backups.Place}, rate.Sometimes{Interval: time.Minute}
+	request, complaint := &backuppb.AwaitErasuresRequest{Place: top.Backups.Place}, rate.Sometimes{Interval: time.Minute}
 	for ctx.Err() == nil {
 		round, cancel := context.WithTimeout(ctx, patience)
 		waiting, err := node.AwaitErasures(round, request, grpc.MaxCallRecvMsgSize(mostBytes))

@@ -19,15 +19,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/levels"
-	"fernmoor.example/reweave/internal/core/shardmap"
-	"fernmoor.example/reweave/internal/core/topology"
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/cluster/backuppb"
+	"fernmoor.example/reweave/internal/cluster/levels"
+	"fernmoor.example/reweave/internal/cluster/shardmap"
+	"fernmoor.example/reweave/internal/cluster/topology"
+	"fernmoor.example/reweave/internal/node/hosted"
+	"fernmoor.example/reweave/internal/node/roster"
 	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/pki"
-	"fernmoor.example/reweave/internal/server/hosted"
-	"fernmoor.example/reweave/internal/server/roster"
 	"fernmoor.example/reweave/internal/store/envelope"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
@@ -76,7 +76,7 @@ func Open(file io.Reader, key age.Identity) (*Backup, error) {
 	return b, err
 }
 
-func openHead(file io.Reader, keys ...age.Identity) (*Backup, *control.BackupHead, error) {
+func openHead(file io.Reader, keys ...age.Identity) (*Backup, *backuppb.BackupHead, error) {
 	r, err := newReader(file, keys...)
 	if err != nil {
 		return nil, nil, err
@@ -84,8 +84,8 @@ func openHead(file io.Reader, keys ...age.Identity) (*Backup, *control.BackupHea
 	return readHead(r, keys)
 }
 
-func readHead(r *reader, keys []age.Identity) (*Backup, *control.BackupHead, error) {
-	head := new(control.BackupHead)
+func readHead(r *reader, keys []age.Identity) (*Backup, *backuppb.BackupHead, error) {
+	head := new(backuppb.BackupHead)
 	if err := r.read(head); err != nil {
 		return nil, nil, err
 	}
@@ -98,11 +98,11 @@ func readHead(r *reader, keys []age.Identity) (*Backup, *control.BackupHead, err
 }
 
 // nextShard returns a snapshot, and the erasures that it may lack.
-func (b *Backup) nextShard(ctx context.Context) (io.Reader, []*control.ErasureRecord, error) {
+func (b *Backup) nextShard(ctx context.Context) (io.Reader, []*backuppb.ErasureRecord, error) {
 	if b.rest.version == manual {
 		return &snapshot{reader: b.rest}, nil, nil
 	}
-	var known control.KnownErasures
+	var known backuppb.KnownErasures
 	if err := b.rest.read(&known); err != nil {
 		return nil, nil, err
 	}

@@ -9,9 +9,9 @@ import (
 	"google.golang.org/grpc"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/node/roster"
 	"fernmoor.example/reweave/internal/ops/health"
 	"fernmoor.example/reweave/internal/ops/provision"
-	"fernmoor.example/reweave/internal/server/roster"
 )
 
 // statusesOf returns those of the nodes that answer, with their rosters.

@@ -16,9 +16,9 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/topology"
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/cluster/backuppb"
+	"fernmoor.example/reweave/internal/cluster/topology"
 	"fernmoor.example/reweave/internal/ops/backup/place"
 	"fernmoor.example/reweave/internal/pki"
 )
@@ -87,7 +87,7 @@ func (s *Scheduler) serveNodes(ctx context.Context, top *api.Topology) (stop fun
 	var serving sync.WaitGroup
 	for id, conn := range conns {
 		serving.Go(func() {
-			recorder{s.Shelf, &s.recorded, s.Log}.serve(ctx, id, control.NewSchedulerClient(conn), top)
+			recorder{s.Shelf, &s.recorded, s.Log}.serve(ctx, id, backuppb.NewSchedulerClient(conn), top)
 		})
 	}
 	return func() {
@@ -246,7 +246,7 @@ func (s *Scheduler) note(ctx context.Context, conns connections, plan *api.Backu
 		return errors.New("its authority is from before the last step of a rotation: run 'reweave backups setup' again")
 	}
 	return conns.askAny(ctx, func(ctx context.Context, conn *grpc.ClientConn) error {
-		_, err := control.NewSchedulerClient(conn).NoteBackup(ctx, &control.NoteBackupRequest{Place: plan.Place, Recipient: plan.Recipient, BeganAgoS: uint32(time.Since(began).Seconds())})
+		_, err := backuppb.NewSchedulerClient(conn).NoteBackup(ctx, &backuppb.NoteBackupRequest{Place: plan.Place, Recipient: plan.Recipient, BeganAgoS: uint32(time.Since(began).Seconds())})
 		return err
 	})
 }

@@ -11,8 +11,8 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/cluster/backuppb"
+	"fernmoor.example/reweave/internal/cluster/topology"
 	"fernmoor.example/reweave/internal/ops/backup/place"
 	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/pki"
@@ -88,7 +88,7 @@ func setPlan(ctx context.Context, top *api.Topology, authority *pki.Authority, p
 		return err
 	}
 	return conns.askAny(ctx, func(ctx context.Context, conn *grpc.ClientConn) error {
-		_, err := control.NewBackupClient(conn).Schedule(ctx, plan)
+		_, err := backuppb.NewBackupClient(conn).Schedule(ctx, plan)
 		return err
 	})
 }

@@ -26,7 +26,7 @@ import (
 //	authority.age       the authority's file, in an envelope
 //	NUMBER-TIME.backup  a backup. The numbers give their order, whatever the clock did.
 //	NUMBER-TIME.json    its manifest, which is written once it is stored
-//	HASH.erasure        a control.ErasureRecord, in an envelope
+//	HASH.erasure        a backuppb.ErasureRecord, in an envelope
 type Shelf struct{ place.Place }
 
 const (

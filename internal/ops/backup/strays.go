@@ -9,7 +9,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/shard"
 )
 
 // A witness has each reading under the number of the shard that delivered it. After the backup, or in a cluster

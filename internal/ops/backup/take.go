@@ -22,10 +22,11 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shardmap"
-	"fernmoor.example/reweave/internal/core/topology"
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/cluster/backuppb"
+	"fernmoor.example/reweave/internal/cluster/peerpb"
+	"fernmoor.example/reweave/internal/cluster/shardmap"
+	"fernmoor.example/reweave/internal/cluster/topology"
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/store/envelope"
 )
@@ -45,11 +46,11 @@ var ErrRaised = errors.New("the upgrade was made final meanwhile")
 
 // node is what a backup asks of one. Both kinds of credential have a way to ask it.
 type node interface {
-	Export(context.Context, *control.ExportRequest, ...grpc.CallOption) (grpc.ServerStreamingClient[control.Chunk], error)
+	Export(context.Context, *backuppb.ExportRequest, ...grpc.CallOption) (grpc.ServerStreamingClient[backuppb.Chunk], error)
 	GetTopology(context.Context, *api.GetTopologyRequest, ...grpc.CallOption) (*api.Topology, error)
 	GetStatus(context.Context, *api.StatusRequest, ...grpc.CallOption) (*api.NodeStatus, error)
-	ListDays(context.Context, *control.ListDaysRequest, ...grpc.CallOption) (*control.DayList, error)
-	GetDay(context.Context, *control.DayRequest, ...grpc.CallOption) (*control.Day, error)
+	ListDays(context.Context, *peerpb.ListDaysRequest, ...grpc.CallOption) (*peerpb.DayList, error)
+	GetDay(context.Context, *peerpb.DayRequest, ...grpc.CallOption) (*peerpb.Day, error)
 }
 
 // Take writes a backup of a running cluster. Each shard is copied from its leader, at a moment of its own.
@@ -63,11 +64,11 @@ func Take(ctx context.Context, file io.Writer, key age.Recipient, authority *pki
 	c := copier{nodes: map[uint32]node{}, copied: copied}
 	for id, conn := range conns {
 		c.nodes[id] = struct {
-			control.BackupClient
-			control.PeerClient
-		}{control.NewBackupClient(conn), control.NewPeerClient(conn)}
+			backuppb.BackupClient
+			peerpb.PeerClient
+		}{backuppb.NewBackupClient(conn), peerpb.NewPeerClient(conn)}
 	}
-	head := &control.BackupHead{Topology: top}
+	head := &backuppb.BackupHead{Topology: top}
 	if head.Authority, err = authority.MarshalText(); err != nil {
 		return err
 	}
@@ -103,7 +104,7 @@ func takeScheduled(ctx context.Context, file io.Writer, credential *pki.Credenti
 	if c.out, err = newWriter(file, key, scheduled); err != nil {
 		return err
 	}
-	return c.copyAll(ctx, &control.BackupHead{Topology: top})
+	return c.copyAll(ctx, &backuppb.BackupHead{Topology: top})
 }
 
 // copier writes one backup.
@@ -116,7 +117,7 @@ type copier struct {
 	erasures  *recorded
 }
 
-func (c copier) copyAll(ctx context.Context, head *control.BackupHead) error {
+func (c copier) copyAll(ctx context.Context, head *backuppb.BackupHead) error {
 	top, began := head.Topology, time.Now()
 	statuses, err := statusesOf(ctx, c.nodes)
 	if err != nil {
@@ -130,7 +131,7 @@ func (c copier) copyAll(ctx context.Context, head *control.BackupHead) error {
 	for _, number := range shards.All() {
 		// During a move, or if its usual leader is down, any node may lead it.
 		order := append([]uint32{top.Shards[number].Nodes[0]}, slices.Sorted(maps.Keys(c.nodes))...)
-		if err := c.copyShard(ctx, order, &control.ExportRequest{Shard: uint32(number), Sealed: shards.Sealed(number), Recipient: c.recipient}); status.Code(err) == codes.Aborted {
+		if err := c.copyShard(ctx, order, &backuppb.ExportRequest{Shard: uint32(number), Sealed: shards.Sealed(number), Recipient: c.recipient}); status.Code(err) == codes.Aborted {
 			return ErrSplit
 		} else if err != nil {
 			return fmt.Errorf("shard %d: %w", number, err)
@@ -195,7 +196,7 @@ func (all connections) close() {
 func (all connections) asScheduler() map[uint32]node {
 	nodes := map[uint32]node{}
 	for id, conn := range all {
-		nodes[id] = control.NewSchedulerClient(conn)
+		nodes[id] = backuppb.NewSchedulerClient(conn)
 	}
 	return nodes
 }
@@ -249,7 +250,7 @@ func connect(credential *pki.Credential, top *api.Topology) (connections, error)
 	return nodes, nil
 }
 
-func (c copier) copyShard(ctx context.Context, order []uint32, request *control.ExportRequest) error {
+func (c copier) copyShard(ctx context.Context, order []uint32, request *backuppb.ExportRequest) error {
 	for giveUp := time.Now().Add(leaderPatience); ; time.Sleep(200 * time.Millisecond) {
 		var refusals error
 		for _, id := range order {
@@ -266,8 +267,8 @@ func (c copier) copyShard(ctx context.Context, order []uint32, request *control.
 }
 
 // export reports whether it wrote anything.
-func (c copier) export(ctx context.Context, from node, request *control.ExportRequest) (began bool, err error) {
-	known, captured := &control.KnownErasures{}, func() {}
+func (c copier) export(ctx context.Context, from node, request *backuppb.ExportRequest) (began bool, err error) {
+	known, captured := &backuppb.KnownErasures{}, func() {}
 	if c.erasures != nil {
 		known.Names, captured = c.erasures.hold()
 		defer captured()
@@ -280,9 +281,9 @@ func (c copier) export(ctx context.Context, from node, request *control.ExportRe
 		chunk, err := stream.Recv()
 		if captured(); errors.Is(err, io.EOF) {
 			if c.copied != nil {
-				c.copied(request.Shard, stream.Trailer().Get(control.ExportHasHoles) != nil)
+				c.copied(request.Shard, stream.Trailer().Get(backuppb.ExportHasHoles) != nil)
 			}
-			return true, c.out.write(&control.Chunk{})
+			return true, c.out.write(&backuppb.Chunk{})
 		} else if err != nil {
 			return began, err
 		}

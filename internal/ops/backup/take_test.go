@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/cluster/backuppb"
 	"fernmoor.example/reweave/internal/lab/await"
 )
 
@@ -21,14 +21,14 @@ import (
 type slowNode struct {
 	node
 	grpc.ClientStream
-	chunks chan *control.Chunk
+	chunks chan *backuppb.Chunk
 }
 
-func (n slowNode) Export(context.Context, *control.ExportRequest, ...grpc.CallOption) (grpc.ServerStreamingClient[control.Chunk], error) {
+func (n slowNode) Export(context.Context, *backuppb.ExportRequest, ...grpc.CallOption) (grpc.ServerStreamingClient[backuppb.Chunk], error) {
 	return n, nil
 }
 
-func (n slowNode) Recv() (*control.Chunk, error) {
+func (n slowNode) Recv() (*backuppb.Chunk, error) {
 	if chunk, more := <-n.chunks; more {
 		return chunk, nil
 	}
@@ -39,11 +39,11 @@ func (slowNode) Trailer() metadata.MD { return nil }
 
 func TestNoErasureIsCalledCompleteWhileAShardIsBeingCaptured(t *testing.T) {
 	var file bytes.Buffer
-	from, erasures := slowNode{chunks: make(chan *control.Chunk)}, &recorded{names: map[string]bool{"earlier": true}}
+	from, erasures := slowNode{chunks: make(chan *backuppb.Chunk)}, &recorded{names: map[string]bool{"earlier": true}}
 	c := copier{out: must(newWriter(&file, key.Recipient(), scheduled)), erasures: erasures}
 	exported := make(chan error)
 	go func() {
-		_, err := c.export(t.Context(), from, &control.ExportRequest{})
+		_, err := c.export(t.Context(), from, &backuppb.ExportRequest{})
 		exported <- err
 	}()
 	await.Until(t, "the request", func() bool {
@@ -53,11 +53,11 @@ func TestNoErasureIsCalledCompleteWhileAShardIsBeingCaptured(t *testing.T) {
 		erasures.mu.Unlock()
 		return false
 	})
-	from.chunks <- &control.Chunk{Data: []byte{1}}
+	from.chunks <- &backuppb.Chunk{Data: []byte{1}}
 	erasures.add("later") // which must not wait for the rest
 	close(from.chunks)
 	must(0, errors.Join(<-exported, c.out.close()))
-	var known control.KnownErasures
+	var known backuppb.KnownErasures
 	if must(0, must(newReader(&file, key)).read(&known)); !slices.Equal(known.Names, []string{"earlier"}) {
 		t.Errorf("the shard is said to have had the erasures %v", known.Names)
 	}

@@ -11,11 +11,11 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/core/shard"
-	"fernmoor.example/reweave/internal/core/shard/record"
-	"fernmoor.example/reweave/internal/core/topology"
-	"fernmoor.example/reweave/internal/forward"
-	"fernmoor.example/reweave/internal/server/hosted"
+	"fernmoor.example/reweave/internal/cluster/topology"
+	"fernmoor.example/reweave/internal/edge/forward"
+	"fernmoor.example/reweave/internal/node/hosted"
+	"fernmoor.example/reweave/internal/shard"
+	"fernmoor.example/reweave/internal/shard/record"
 	"fernmoor.example/reweave/internal/store/numbering"
 )
 

@@ -9,11 +9,11 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/shard/stats"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/cluster/topology"
 	"fernmoor.example/reweave/internal/ops/explain"
 	"fernmoor.example/reweave/internal/ops/health"
 	"fernmoor.example/reweave/internal/ops/report"
+	"fernmoor.example/reweave/internal/shard/stats"
 )
 
 const (

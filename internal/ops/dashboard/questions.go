@@ -12,7 +12,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/cluster/topology"
 	"fernmoor.example/reweave/internal/ops/crew"
 	"fernmoor.example/reweave/internal/ops/explain"
 	"fernmoor.example/reweave/internal/ops/health"

@@ -9,7 +9,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/forward/evidence"
+	"fernmoor.example/reweave/internal/edge/forward/evidence"
 )
 
 // TellStored is Tell for a counter's readings in a forwarder's table, newest first. With keys, it

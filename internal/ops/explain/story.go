@@ -15,7 +15,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/repair"
 )
 
 // Story is version 1 of what `reweave explain --json` prints.

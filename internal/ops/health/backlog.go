@@ -7,7 +7,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/trend"
+	"fernmoor.example/reweave/internal/derived/trend"
 )
 
 // Backlog describes the stations that are sending their spools.

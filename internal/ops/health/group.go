@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/quorum"
-	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/base/timing"
+	"fernmoor.example/reweave/internal/cluster/quorum"
+	"fernmoor.example/reweave/internal/cluster/topology"
 )
 
 // Group describes a shard, or the metadata group, as all its replicas see it.

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/fitness"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/cluster/fitness"
+	"fernmoor.example/reweave/internal/cluster/topology"
 )
 
 // State is a verdict on the cluster or one of its groups.

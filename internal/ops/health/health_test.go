@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/cluster/topology"
 )
 
 var now = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)

@@ -7,8 +7,8 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/quorum"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/cluster/quorum"
+	"fernmoor.example/reweave/internal/cluster/topology"
 )
 
 // adviseFiveFrom is the number of nodes at which two are often down at once, and a node's share of five replicas is small.

@@ -10,8 +10,8 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/fitness"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/cluster/fitness"
+	"fernmoor.example/reweave/internal/cluster/topology"
 )
 
 // Pace says how well a node keeps up. One of release 0.7 gives none.

@@ -10,7 +10,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/garble"
+	"fernmoor.example/reweave/internal/derived/garble"
 )
 
 // typeLooks is how a device type's payloads look in all shards together.

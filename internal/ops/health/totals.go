@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/shardmap"
+	"fernmoor.example/reweave/internal/cluster/shardmap"
 	"fernmoor.example/reweave/internal/ops/report"
 )
 

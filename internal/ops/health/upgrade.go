@@ -3,7 +3,7 @@ package health
 import (
 	"fmt"
 
-	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/cluster/levels"
 )
 
 // upgradeProblems tells of an upgrade that has begun and is not final.

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"fernmoor.example/reweave/internal/core/levels"
+	"fernmoor.example/reweave/internal/cluster/levels"
 )
 
 func TestStatusFollowsAnUpgrade(t *testing.T) {

@@ -2,7 +2,7 @@ package health
 
 import (
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/cluster/topology"
 )
 
 const zoneMajority = "zone_majority"

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/shard/record"
 )
 
 func listAt(addrs ...string) string {

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/shard/record"
 )
 
 // typed are the cells of a CSV row that a spreadsheet can change into other valid ones.

@@ -13,9 +13,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/ops/meterlist"
 	"fernmoor.example/reweave/internal/ops/metersync"
+	"fernmoor.example/reweave/internal/shard/record"
 )
 
 // follow runs a syncer in a bubble, and returns once it has nothing more to do for now.

@@ -3,7 +3,7 @@ package metersync
 import (
 	"slices"
 
-	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/shard/record"
 )
 
 // lateSessions has the sessions that an earlier run has left, by device, oldest first. The registry takes one that it has not seen for

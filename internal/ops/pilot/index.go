@@ -5,7 +5,7 @@ import (
 	"iter"
 	"slices"
 
-	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/repair"
 )
 
 // A wordIndex finds readings by a few bytes that one of their damaged copies has.

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/core/shardmap"
+	"fernmoor.example/reweave/internal/cluster/shardmap"
 )
 
 // Options says what to sample.

@@ -15,7 +15,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/core/shardmap"
+	"fernmoor.example/reweave/internal/cluster/shardmap"
 	"fernmoor.example/reweave/internal/lab/sim"
 	"fernmoor.example/reweave/internal/lab/sim/damage"
 	"fernmoor.example/reweave/internal/store/numbering"

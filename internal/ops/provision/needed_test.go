@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/cluster/topology"
 )
 
 // fiveNodes has a shard on the nodes 3, 4 and 5, and the metadata group on 1, 2 and 3. The first of each that answers leads it.

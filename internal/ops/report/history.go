@@ -10,8 +10,8 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/ops/explain"
+	"fernmoor.example/reweave/internal/shard/stats"
 )
 
 // History is what became of one meter's transmissions in some period.

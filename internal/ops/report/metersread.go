@@ -10,8 +10,8 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/core/levels"
-	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/cluster/levels"
+	"fernmoor.example/reweave/internal/shard/codec"
 )
 
 // Readings says which meters have a reading from one time up to another, and whether each would have had one without repair.

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/shard/stats"
+	"fernmoor.example/reweave/internal/shard/stats"
 )
 
 // returns are those of a meter's readings that ended a pause. Only they say when readings were expected, and how often.

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/shard/record"
 )
 
 // FindTwins returns the conflicts that putting some meters would meet, and sends no key. A

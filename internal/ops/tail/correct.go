@@ -21,7 +21,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/shardmap"
+	"fernmoor.example/reweave/internal/cluster/shardmap"
 )
 
 // A Corrector decrypts again, with their meters' present AppSKeys, the readings that wrong ones decrypted.

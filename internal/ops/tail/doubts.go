@@ -11,7 +11,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/core/shardmap"
+	"fernmoor.example/reweave/internal/cluster/shardmap"
 )
 
 // doubts is a bookmark's record of the readings that it has passed over, since a cluster that was lost may have given them to it.

@@ -3,7 +3,7 @@ package consensus
 import (
 	"fmt"
 
-	"fernmoor.example/reweave/internal/core/quorum"
+	"fernmoor.example/reweave/internal/cluster/quorum"
 )
 
 // assert stays on in production. A replica that has broken a rule must stop before it stores or sends

@@ -3,7 +3,7 @@ package consensus
 import (
 	"time"
 
-	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/base/timing"
 )
 
 // A leader behind a full queue is never silent, however old its messages are, and its peers' news of that waits in the

@@ -3,7 +3,7 @@ package consensus
 import (
 	"slices"
 
-	"fernmoor.example/reweave/internal/core/quorum"
+	"fernmoor.example/reweave/internal/cluster/quorum"
 )
 
 // A new lineage keeps one survivor's side files, and sets the others' aside. If that survivor is damaged, another may

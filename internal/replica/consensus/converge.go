@@ -3,7 +3,7 @@ package consensus
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"fernmoor.example/reweave/internal/core/quorum"
+	"fernmoor.example/reweave/internal/cluster/quorum"
 )
 
 // health is a leader's quorum.Health.

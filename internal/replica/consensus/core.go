@@ -36,8 +36,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"fernmoor.example/reweave/internal/core/quorum"
-	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/base/timing"
+	"fernmoor.example/reweave/internal/cluster/quorum"
 )
 
 // NodeID names a node. Ids start at 1; 0 means no node.

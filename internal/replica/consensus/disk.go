@@ -3,7 +3,7 @@ package consensus
 import (
 	"go.etcd.io/raft/v3"
 
-	"fernmoor.example/reweave/internal/core/quorum"
+	"fernmoor.example/reweave/internal/cluster/quorum"
 )
 
 // A follower whose disk is full keeps its last room while the group can do without

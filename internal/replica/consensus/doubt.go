@@ -6,7 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"fernmoor.example/reweave/internal/core/quorum"
+	"fernmoor.example/reweave/internal/cluster/quorum"
 )
 
 // The entries after a survivor's commit index are in doubt. The missing replicas may have committed them, so they must

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"fernmoor.example/reweave/internal/core/quorum"
+	"fernmoor.example/reweave/internal/cluster/quorum"
 )
 
 // A Suspect replica's vote counts only in a unanimous election, since its disk may

@@ -4,7 +4,7 @@ import (
 	"math"
 	"testing"
 
-	"fernmoor.example/reweave/internal/core/quorum"
+	"fernmoor.example/reweave/internal/cluster/quorum"
 )
 
 func FuzzMark(f *testing.F) {

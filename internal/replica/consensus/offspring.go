@@ -3,7 +3,7 @@ package consensus
 import (
 	"go.etcd.io/raft/v3"
 
-	"fernmoor.example/reweave/internal/core/quorum"
+	"fernmoor.example/reweave/internal/cluster/quorum"
 )
 
 // An entry may begin another group, whose machine starts with a part of this one's state.

@@ -3,7 +3,7 @@ package consensus
 import (
 	"slices"
 
-	"fernmoor.example/reweave/internal/core/quorum"
+	"fernmoor.example/reweave/internal/cluster/quorum"
 )
 
 // A blank vote and the candidate's own are all that two voters need. That is safe while only one disk is bad. But the

@@ -1,6 +1,6 @@
 package consensus
 
-import "fernmoor.example/reweave/internal/core/quorum"
+import "fernmoor.example/reweave/internal/cluster/quorum"
 
 // rollCall judges the members by what they have lately said.
 type rollCall struct{ core *Core }

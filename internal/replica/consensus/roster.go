@@ -3,7 +3,7 @@ package consensus
 import (
 	"math"
 
-	"fernmoor.example/reweave/internal/core/quorum"
+	"fernmoor.example/reweave/internal/cluster/quorum"
 )
 
 // A Mark shows only that a disk is as one machine last saw it. The replica may have

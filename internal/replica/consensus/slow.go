@@ -1,7 +1,7 @@
 package consensus
 
 import (
-	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/base/timing"
 )
 
 // A slow disk that a majority can do without costs nothing. Once it is needed,

@@ -7,7 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"fernmoor.example/reweave/internal/core/quorum"
+	"fernmoor.example/reweave/internal/cluster/quorum"
 )
 
 // Status is a group's state as one replica sees it.

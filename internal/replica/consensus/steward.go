@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"fernmoor.example/reweave/internal/core/quorum"
+	"fernmoor.example/reweave/internal/cluster/quorum"
 )
 
 // steward says who should lead and who should vote. The core carries that out.

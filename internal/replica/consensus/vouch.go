@@ -6,7 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"fernmoor.example/reweave/internal/core/quorum"
+	"fernmoor.example/reweave/internal/cluster/quorum"
 )
 
 // An operator may know what no replica can: that its disk was not restored. It is

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/base/timing"
 )
 
 // A voter that could still be half of a majority must keep its vote, however long it does not follow.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/base/timing"
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
 

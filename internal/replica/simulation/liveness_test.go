@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/liveness"
+	"fernmoor.example/reweave/internal/cluster/liveness"
 )
 
 // link is what a node's mesh knows of a peer. Its times are on the mesh's clock, on which 0 is long ago.

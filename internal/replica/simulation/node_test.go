@@ -9,7 +9,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/base/timing"
 	"fernmoor.example/reweave/internal/replica/consensus"
 	"fernmoor.example/reweave/internal/replica/wal"
 )

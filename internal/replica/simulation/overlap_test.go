@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/quorum"
-	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/base/timing"
+	"fernmoor.example/reweave/internal/cluster/quorum"
 	"fernmoor.example/reweave/internal/lab/knownbug"
 )
 

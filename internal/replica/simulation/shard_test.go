@@ -9,12 +9,12 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shard"
-	"fernmoor.example/reweave/internal/core/shard/leader"
-	"fernmoor.example/reweave/internal/core/shard/record"
-	"fernmoor.example/reweave/internal/core/verify"
+	"fernmoor.example/reweave/internal/leader"
 	"fernmoor.example/reweave/internal/replica/consensus"
+	"fernmoor.example/reweave/internal/shard"
+	"fernmoor.example/reweave/internal/shard/commandpb"
+	"fernmoor.example/reweave/internal/shard/record"
+	"fernmoor.example/reweave/internal/verify"
 )
 
 // Reading r is counter r/meters of meter r%meters.
@@ -34,7 +34,7 @@ func payload(r reading) []byte {
 }
 
 func registration() []byte {
-	put := &control.Put{}
+	put := &commandpb.Put{}
 	for meter := range reading(meters) {
 		s := session(meter)
 		put.Meters = append(put.Meters, &api.Meter{
@@ -42,7 +42,7 @@ func registration() []byte {
 			Profile: api.Profile_PROFILE_STRONG, Fport: 1,
 		})
 	}
-	return must((&control.Command{Op: &control.Command_Put{Put: put}}).MarshalVT())
+	return must((&commandpb.Command{Op: &commandpb.Command_Put{Put: put}}).MarshalVT())
 }
 
 // feeds is what a shard has put out: its readings, and the ids of the reports with a verdict.
@@ -63,7 +63,7 @@ type realShard struct {
 	feeds
 	state      *shard.State
 	appliedAt  time.Duration
-	leader     *shard.Leader
+	leader     *leader.Leader
 	requests   []func(leader.Answer)
 	registered bool
 	refused    []byte
@@ -103,11 +103,13 @@ func (s *realShard) onReading(stored []byte) {
 
 func (s *realShard) apply(entry []byte) {
 	s.appliedAt = s.now
-	events := must(s.state.Apply(entry))
-	if s.leader != nil {
-		s.leader.Applied(events)
-		s.answer()
+	if s.leader == nil {
+		must(0, s.state.Follow(entry))
+		return
 	}
+	must(0, s.state.Apply(entry, s.leader.Listener()))
+	s.leader.Applied()
+	s.answer()
 }
 
 // await names a request, whose answer goes to then.
@@ -123,7 +125,7 @@ func (s *realShard) answer() {
 }
 
 func (s *realShard) lead(quiet time.Duration) {
-	s.leader = shard.NewLeader(s.state, min(s.appliedAt, s.now-quiet), s.now, leader.Settings{
+	s.leader = leader.New(s.state, min(s.appliedAt, s.now-quiet), s.now, leader.Settings{
 		Budget: verify.NewBudget(s.now, 1000), MaxHeld: 1 << 20,
 		Noise: func(record.Report, *frame.Layout) bool { return false },
 	})

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/quorum"
-	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/base/timing"
+	"fernmoor.example/reweave/internal/cluster/quorum"
 )
 
 // suspend freezes a node's machine, and leaves the node another one with an empty disk. Thaw ends that one, and resumes the first.

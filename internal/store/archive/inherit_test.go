@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
 	"fernmoor.example/reweave/internal/store/vfs"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )

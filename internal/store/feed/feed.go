@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"time"
 
-	"fernmoor.example/reweave/internal/loop"
-	"fernmoor.example/reweave/internal/sparetime"
+	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/base/sparetime"
 	"fernmoor.example/reweave/internal/store/numbering"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
@@ -39,8 +39,8 @@ type Options struct {
 	Spare *sparetime.Budget
 	// Needed, if set, returns the first record that a snapshot must not take away. It is called as one is installed.
 	Needed func() uint64
-	// History, if set, is called then too. It returns the first record that has not expired, and how many bytes the sender was asked for.
-	History func() (from, asked uint64)
+	// Retained, if set, is called then too. It returns the first record that has not expired, and how many bytes the sender was asked for.
+	Retained func() (from, asked uint64)
 }
 
 // Files are written past the page cache, so the feed batches its own writes,

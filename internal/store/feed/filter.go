@@ -7,7 +7,7 @@ import (
 	"iter"
 	"math"
 
-	"fernmoor.example/reweave/internal/scratch"
+	"fernmoor.example/reweave/internal/base/scratch"
 )
 
 // A pack's filter tells Search which keys it lacks, in one small read. It is a Bloom

@@ -7,7 +7,7 @@ import (
 	"os"
 	"testing"
 
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 

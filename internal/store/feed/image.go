@@ -265,10 +265,10 @@ func (f *Feed) Receive(r io.Reader) (install func(), err error) {
 
 // sentShort reports whether some blocks that were received are less history than was asked for, and returns where history should begin.
 func (f *Feed) sentShort(from, to uint64) (unexpired uint64, short bool) {
-	if f.History == nil {
+	if f.Retained == nil {
 		return 0, false
 	}
-	unexpired, asked := f.History()
+	unexpired, asked := f.Retained()
 	withOneMore := f.SegmentBlocks * blockBytes
 	for ; from < to; from += f.SegmentBlocks {
 		size, _ := f.files.sizes.get(from)

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 

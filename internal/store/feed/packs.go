@@ -10,7 +10,7 @@ import (
 	"os"
 	"slices"
 
-	"fernmoor.example/reweave/internal/scratch"
+	"fernmoor.example/reweave/internal/base/scratch"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/admit"
+	"fernmoor.example/reweave/internal/base/admit"
 )
 
 // Packing is a seventh of a saturated node's CPU. So a feed whose node is in a hurry writes whole

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 

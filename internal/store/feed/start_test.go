@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 
@@ -86,7 +86,7 @@ func TestASnapshotDropsOnlyHistoryThatHasExpiredOrWasNotAskedFor(t *testing.T) {
 	}{"lost by the sender": {0, math.MaxUint64, true}, "expired": {250, math.MaxUint64, false}, "not asked for": {0, 1, false}} {
 		sender, receiver := newSmall(t, 600), newSmall(t, 200)
 		sender.lose(t, 0, receiver.Have()/tinySegment+2)
-		receiver.History = func() (from, asked uint64) { return c.unexpired, c.asked }
+		receiver.Retained = func() (from, asked uint64) { return c.unexpired, c.asked }
 		if receiver.receive(t, sender); (receiver.first == 0) != c.kept || receiver.StartInDoubt() != (c.asked > 1) {
 			t.Errorf("%s: it begins at block %d, and will ask for more: %t", name, receiver.first, receiver.StartInDoubt())
 		}

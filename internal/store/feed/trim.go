@@ -77,7 +77,7 @@ func (f *Feed) spared(keep Retention) uint64 {
 }
 
 // outlived reports whether keep lets go of the full segment that begins at block first, of a feed of so many bytes.
-// History that is missing, or lies before damage that nobody can mend, counts as old.
+// Retained that is missing, or lies before damage that nobody can mend, counts as old.
 func (r *Reader) outlived(first, bytes uint64, keep Retention) (bool, error) {
 	f := r.feed
 	f.mu.Lock()

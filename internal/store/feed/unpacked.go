@@ -3,7 +3,7 @@ package feed
 import (
 	"time"
 
-	"fernmoor.example/reweave/internal/lru"
+	"fernmoor.example/reweave/internal/base/lru"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 

@@ -22,7 +22,7 @@ import (
 	"syscall"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/base/timing"
 )
 
 const (

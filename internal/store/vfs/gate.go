@@ -3,7 +3,7 @@ package vfs
 import (
 	"sync"
 
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
 )
 
 // gateWidth writes at once keep a sound disk busy, and leave little in its queue

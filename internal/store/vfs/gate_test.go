@@ -5,7 +5,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
 )
 
 func TestGateNarrowsWhileTheDiskIsSlow(t *testing.T) {

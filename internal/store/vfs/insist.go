@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
 )
 
 // Insist repeats a step while the system withholds a sound file, and ends the process if that lasts.

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
 )
 
 // Reads times those that wait for the disk. It is safe for concurrent use.

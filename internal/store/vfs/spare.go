@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
 )
 
 // Spare is a file that holds the room for a second copy of some other file, where no other

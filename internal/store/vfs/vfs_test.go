@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"testing"
 
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
 	"fernmoor.example/reweave/internal/store/archive"
 	"fernmoor.example/reweave/internal/store/tablefile"
 	"fernmoor.example/reweave/internal/store/vfs"

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/shard/leader"
-	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/lab/long"
 	"fernmoor.example/reweave/internal/lab/sim"
+	"fernmoor.example/reweave/internal/leader"
+	"fernmoor.example/reweave/internal/shard/record"
 )
 
 var (

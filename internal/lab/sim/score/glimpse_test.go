@@ -7,9 +7,9 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/cluster/peerpb"
 	"fernmoor.example/reweave/internal/lab/sim"
+	"fernmoor.example/reweave/internal/leader"
 )
 
 type readingCount int
@@ -17,7 +17,7 @@ type readingCount int
 func (c *readingCount) delivered(sim.ReadingID, []byte, []byte, bool) { *c++ }
 func (*readingCount) worked(uint64, time.Duration)                    {}
 
-func (*readingCount) proposed(uint64, *control.Candidates) {}
+func (*readingCount) proposed(uint64, *peerpb.Candidates) {}
 
 func TestALeaderMendsPlainDamageInTheEntryThatHoldsIt(t *testing.T) {
 	t.Parallel()
@@ -46,9 +46,9 @@ func TestALeaderMendsPlainDamageInTheEntryThatHoldsIt(t *testing.T) {
 			before := s.state.Totals().ReadingsRecovered
 			s.leader.Admit(n.now, leader.Nobody, reports)
 			s.leader.Tick(n.now)
-			s.leader.Applied(must(s.state.Apply(s.leader.Flush(n.now))))
+			must(0, s.leader.Commit(s.leader.Flush(n.now)))
 			rebuilt += int(s.state.Totals().ReadingsRecovered - before)
-			for _, request := range must(s.leader.RunAlone(n.now)).Searches {
+			for _, request := range must(s.leader.Run(n.now)).Searches {
 				if request.Finding() == nil || request.Senders != nil {
 					searched++
 				}

@@ -5,28 +5,30 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/admit"
-	"fernmoor.example/reweave/internal/core/levels"
-	"fernmoor.example/reweave/internal/core/repair"
-	"fernmoor.example/reweave/internal/core/search"
-	"fernmoor.example/reweave/internal/core/shard"
-	"fernmoor.example/reweave/internal/core/shard/arrivals"
-	"fernmoor.example/reweave/internal/core/shard/codec"
-	"fernmoor.example/reweave/internal/core/shard/held"
-	"fernmoor.example/reweave/internal/core/shard/leader"
-	"fernmoor.example/reweave/internal/core/shard/record"
-	"fernmoor.example/reweave/internal/core/shardmap"
-	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/core/verify"
+	"fernmoor.example/reweave/internal/base/admit"
+	"fernmoor.example/reweave/internal/base/timing"
+	"fernmoor.example/reweave/internal/cluster/levels"
+	"fernmoor.example/reweave/internal/cluster/peerpb"
+	"fernmoor.example/reweave/internal/cluster/shardmap"
+	"fernmoor.example/reweave/internal/derived"
+	"fernmoor.example/reweave/internal/derived/arrivals"
 	"fernmoor.example/reweave/internal/lab/sim"
+	"fernmoor.example/reweave/internal/leader"
+	"fernmoor.example/reweave/internal/repair"
+	"fernmoor.example/reweave/internal/repair/search"
+	"fernmoor.example/reweave/internal/shard"
+	"fernmoor.example/reweave/internal/shard/codec"
+	"fernmoor.example/reweave/internal/shard/commandpb"
+	"fernmoor.example/reweave/internal/shard/held"
+	"fernmoor.example/reweave/internal/shard/record"
+	"fernmoor.example/reweave/internal/verify"
 )
 
 // observer hears what a node does.
 type observer interface {
 	delivered(id sim.ReadingID, payload, phy []byte, late bool)
 	worked(report uint64, took time.Duration)
-	proposed(report uint64, c *control.Candidates)
+	proposed(report uint64, c *peerpb.Candidates)
 }
 
 // node connects shards to a search, as a server does. It leads them all, its entries
@@ -34,7 +36,7 @@ type observer interface {
 type node struct {
 	observer
 	meters   *meters
-	history  *fleetHistory
+	history  *fleetModels
 	shards   []*replica
 	pool     *search.Pool
 	worker   *search.Worker
@@ -50,7 +52,7 @@ type node struct {
 type replica struct {
 	number int
 	state  *shard.State
-	leader *shard.Leader
+	leader *leader.Alone
 }
 
 const (
@@ -80,9 +82,9 @@ func newNode(ms *meters, pace float64, reports int, o observer) *node {
 	noise := n.pool.NoiseTest()
 	for number := range shards {
 		state := shard.New(ms.fleet.Format, feedFunc(n.read), feedFunc(func([]byte) {}))
-		state.SetLearner(n.history)
-		state.SetArrivals(arrivals)
-		leader := shard.NewLeader(state, 0, 0, leader.Settings{
+		derived.Of(state).SetLearner(n.history)
+		derived.Of(state).Arrivals = arrivals
+		leader := leader.NewAlone(state, 0, 0, leader.Settings{
 			Budget: verify.NewBudget(0, pace/shards), MaxHeld: 1 << 16, RecentBytes: min(recentEach*reports, 96<<20) / shards * 2, Noise: noise, Pace: n.pool.Pace, LookUp: n.pool.LookUps(number), Earshot: n.pool.Earshot(), Models: n.history.models, FleetKey: ms.fleet.Key(),
 		})
 		leader.Raise(levels.Newest)
@@ -122,7 +124,7 @@ func (n *node) shardAt(addr frame.NwkAddr) *replica {
 
 // commit returns the leader's answers.
 func (n *node) commit(s *replica) []leader.Answer {
-	out := must(s.leader.RunAlone(n.now))
+	out := must(s.leader.Run(n.now))
 	for _, request := range out.Searches {
 		if n.searches {
 			n.pool.Add(&search.Copy{Shard: s.number, Number: request.Number, Report: request.Report, Origin: self, Request: request})
@@ -139,8 +141,8 @@ func (n *node) commit(s *replica) []leader.Answer {
 func (n *node) register(ms []meter) {
 	fleet, turns := n.meters.fleet, 0
 	for _, m := range ms {
-		s, put := n.shardAt(fleet.Addr(m.index).NwkAddr()), &control.Put{Meters: []*api.Meter{fleet.Register(new(api.Meter), m.index, m.Sender, m.next)}}
-		s.leader.Execute(leader.Nobody, control.Encode(&control.Command{Op: &control.Command_Put{Put: put}}))
+		s, put := n.shardAt(fleet.Addr(m.index).NwkAddr()), &commandpb.Put{Meters: []*api.Meter{fleet.Register(new(api.Meter), m.index, m.Sender, m.next)}}
+		s.leader.Execute(leader.Nobody, commandpb.Encode(&commandpb.Command{Op: &commandpb.Command_Put{Put: put}}))
 		n.commit(s)
 		turns = max(turns, len(m.Earlier))
 	}
@@ -228,10 +230,10 @@ func (n *node) work() {
 	}
 }
 
-func (n *node) sendCandidates(number int, candidates *control.Candidates, found func(finding []byte)) {
-	encoded := control.Encode(candidates)
+func (n *node) sendCandidates(number int, candidates *peerpb.Candidates, found func(finding []byte)) {
+	encoded := commandpb.Encode(candidates)
 	n.requests = append(n.requests, func() {
-		request := new(control.Candidates)
+		request := new(peerpb.Candidates)
 		must(0, request.UnmarshalVT(encoded))
 		if finding := n.try(n.shards[number], request); finding != nil {
 			found(finding)
@@ -239,7 +241,7 @@ func (n *node) sendCandidates(number int, candidates *control.Candidates, found 
 	})
 }
 
-func (n *node) try(s *replica, request *control.Candidates) (finding []byte) {
+func (n *node) try(s *replica, request *peerpb.Candidates) (finding []byte) {
 	first := record.Report(request.Reports)
 	for _, c := range request.Candidates {
 		n.visit(first.Layout(n.meters.fleet.Format).NwkAddr(c.Frame))
@@ -260,13 +262,13 @@ func (n *node) propose(r *api.Report, station uint64, candidates []repair.Candid
 	n.late = true
 	for _, c := range candidates {
 		s := n.shardAt(stored.Layout(n.meters.fleet.Format).NwkAddr(c.Frame))
-		if n.try(s, &control.Candidates{Reports: stored, Candidates: []*control.Candidate{{Frame: c.Frame, Likely: c.Likely}}}) != nil {
+		if n.try(s, &peerpb.Candidates{Reports: stored, Candidates: []*peerpb.Candidate{{Frame: c.Frame, Likely: c.Likely}}}) != nil {
 			return
 		}
 	}
 }
 
-func (n *node) sendResolution(number int, resolution *control.Resolution) {
+func (n *node) sendResolution(number int, resolution *peerpb.Resolution) {
 	n.requests = append(n.requests, func() {
 		finding := must(record.ParseFinding(resolution.Finding))
 		for _, copyNumber := range resolution.Held {
@@ -275,7 +277,7 @@ func (n *node) sendResolution(number int, resolution *control.Resolution) {
 	})
 }
 
-func (n *node) seek(stray *control.Stray) (referred bool) {
+func (n *node) seek(stray *peerpb.Stray) (referred bool) {
 	for _, addr := range search.Addresses(n.history.index, n.meters.lengths, n.arrivals.Styles(), stray.Report, stray.Near) {
 		stray.Sender = uint32(addr)
 		n.sendReferral(stray)
@@ -284,7 +286,7 @@ func (n *node) seek(stray *control.Stray) (referred bool) {
 	return referred
 }
 
-func (n *node) sendReferral(stray *control.Stray) {
+func (n *node) sendReferral(stray *peerpb.Stray) {
 	addr, c := frame.NwkAddr(stray.Sender), &search.Copy{Shard: int(stray.Shard), Number: stray.Held, Report: stray.Report, Origin: self}
 	n.requests = append(n.requests, func() {
 		n.visit(addr)

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/lab/sim"
 	"fernmoor.example/reweave/internal/lab/sim/damage"
+	"fernmoor.example/reweave/internal/verify"
 )
 
 // Result is a log's score. A share with nothing to count is 0.

@@ -13,8 +13,8 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/lab/sim"
+	"fernmoor.example/reweave/internal/repair"
 )
 
 // Log scores the product's repair. All of the result but the times depends only

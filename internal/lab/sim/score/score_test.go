@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/lab/sim"
+	"fernmoor.example/reweave/internal/repair"
 )
 
 func fleetOf(p frame.Profile) sim.Fleet {

@@ -4,9 +4,9 @@ import (
 	"math"
 	"slices"
 
-	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/verify"
+	"fernmoor.example/reweave/internal/cluster/peerpb"
 	"fernmoor.example/reweave/internal/lab/sim"
+	"fernmoor.example/reweave/internal/verify"
 )
 
 // A log lasts seconds, and a shard's opening balance would pay for trials of plain frames that no year's income could.
@@ -101,7 +101,7 @@ func settle(fleet sim.Fleet, log []sim.Transmission, income float64, proceed fun
 // A stake is the best candidate of a reading's last search.
 type stake struct{ chance, risk float64 }
 
-func (r *run) proposed(report uint64, c *control.Candidates) {
+func (r *run) proposed(report uint64, c *peerpb.Candidates) {
 	if best := c.Candidates[0]; len(best.Chances) > 0 {
 		s := &r.offers[report].of.stake
 		if *s = (stake{float64(best.Chances[0]), 1 - float64(best.NearChance)}); c.Early && r.offers[report].of.HasCleanCopy() {

@@ -3,7 +3,7 @@ package virtual
 import (
 	"testing"
 
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
 )
 
 func TestPeekingAgreesWithReceiving(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"runtime/debug"
 	"time"
 
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
 )
 
 // Process is a loop.Process in a World. Its waiting tasks are looked at only after

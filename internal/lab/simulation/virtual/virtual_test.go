@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
 )
 
 func TestTheSeedAloneDecidesTheOrder(t *testing.T) {

@@ -23,7 +23,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"fernmoor.example/reweave/internal/forward/mqtt"
+	"fernmoor.example/reweave/internal/edge/forward/mqtt"
 	"fernmoor.example/reweave/internal/ops/meterlist"
 	"fernmoor.example/reweave/internal/ops/metersync"
 )

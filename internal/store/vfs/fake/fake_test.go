@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/reweave/internal/base/loop"
 	"fernmoor.example/reweave/internal/lab/simulation/virtual"
-	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 

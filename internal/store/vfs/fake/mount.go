@@ -9,7 +9,7 @@ import (
 	"slices"
 	"syscall"
 
-	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/base/loop"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 

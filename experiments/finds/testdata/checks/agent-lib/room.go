@@ -77,7 +77,10 @@ func overflowRestart(r *rig) (bool, string) {
 			time.Sleep(time.Millisecond)
 		}
 	}
-	size := func() string { out, _ := exec.Command("du", "-sk", r.path(a.name+"-spool/overflow")).Output(); return strings.Fields(string(out))[0] }
+	size := func() string {
+		out, _ := exec.Command("du", "-sk", r.path(a.name+"-spool/overflow")).Output()
+		return strings.Fields(string(out))[0]
+	}
 	say("sent; the overflow has %s KiB", size())
 	dropped := 0.0
 	if !control {
@@ -88,7 +91,11 @@ func overflowRestart(r *rig) (bool, string) {
 		a.start()
 	}
 	lost := 0
-	until(120*time.Second, func() bool { time.Sleep(time.Second); lost = len(all) - r.delivered(keysOf(all)); return lost == 0 || size() == "8" })
+	until(120*time.Second, func() bool {
+		time.Sleep(time.Second)
+		lost = len(all) - r.delivered(keysOf(all))
+		return lost == 0 || size() == "8"
+	})
 	time.Sleep(12 * time.Second)
 	lost = len(all) - r.delivered(keysOf(all))
 	dropped += metric(a.probe, "reweave_agent_lost_datagrams_total")

@@ -1,0 +1,2 @@
+// Package peerpb has the calls and messages that nodes exchange off the clean path.
+package peerpb

@@ -1,8 +1,0 @@
-package search
-
-import (
-	"fernmoor.example/reweave/internal/core/shard/record"
-)
-
-// Last returns one copy of the group that Step has just searched.
-func (w *Worker) Last() record.Report { return w.copy.Report }
