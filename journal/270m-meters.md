@@ -51,6 +51,10 @@ What the idle cores waited for was not traced. The load machines end together be
 
 Not run: 16 and 12 nodes, three nodes for comparison, and a load that breaks it. The machines' disks were half full, so 12 nodes need larger ones.
 
+## The next questions
+
+Do 16 nodes carry the same load, and if not, what gives way? How does a report's cost on many nodes differ from that on three with the same load each, by profile? And at what load do 24 nodes break?
+
 ## What status calls cost
 
 They took 5.2% of all CPU in 0.7's overload. The profile of that run shows that the callers were the nodes, which each judge the whole cluster once a minute, and not the load machines.
