@@ -8,7 +8,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"fernmoor.example/reweave/internal/store/marks"
+	"fernmoor.example/reweave/internal/store/pledges"
 )
 
 func TestMarksOutliveAPod(t *testing.T) {
@@ -43,9 +43,9 @@ func TestMarksOutliveAPod(t *testing.T) {
 	}
 	pod := set.Spec.Template.Spec
 	for _, v := range pod.Volumes {
-		if v.HostPath.Path == marks.Dir && slices.Contains(pod.Containers[0].Mounts, mount{Name: v.Name, MountPath: marks.Dir}) {
+		if v.HostPath.Path == pledges.Dir && slices.Contains(pod.Containers[0].Mounts, mount{Name: v.Name, MountPath: pledges.Dir}) {
 			return
 		}
 	}
-	t.Errorf("the node cannot write to its machine's %s: %+v", marks.Dir, pod)
+	t.Errorf("the node cannot write to its machine's %s: %+v", pledges.Dir, pod)
 }

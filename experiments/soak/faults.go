@@ -12,7 +12,7 @@ import (
 	"fernmoor.example/reweave/internal/base/loop"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/ops/health"
-	"fernmoor.example/reweave/internal/store/marks"
+	"fernmoor.example/reweave/internal/store/pledges"
 )
 
 const (
@@ -33,7 +33,7 @@ func faults(ctx context.Context, c *localcluster.Cluster) []fault {
 	kill := func() error { first.Kill(); return nil }
 	reboot := func() error {
 		first.Kill()
-		return os.Remove(marks.Path(marks.Dir, c.Admin.ClusterID(), first.ID))
+		return os.Remove(pledges.Path(pledges.Dir, c.Admin.ClusterID(), first.ID))
 	}
 	return []fault{
 		{"kill", 3 * time.Minute, 30 * time.Second, kill, first.Start},

@@ -19,7 +19,7 @@ func (t *term) tendRefunds() {
 	}
 	t.Budget.AllowRefunds(lost)
 	t.dropErasedAppeals()
-	t.Budget.SweepMarks(func(addr frame.DevAddr) ([]verify.Meter, bool) {
+	t.Budget.SweepStamps(func(addr frame.DevAddr) ([]verify.Meter, bool) {
 		return t.metersAt(t.shard.Format.Layout(frame.Plain), addr, anyMeter), t.shard.Range().Has(uint64(addr.NwkAddr()))
 	})
 }

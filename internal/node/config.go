@@ -54,7 +54,7 @@ type Config struct {
 	// StorageKeys returns those that encrypt meters' keys on disk, the current one first. They may change while it runs.
 	StorageKeys func() []seal.Key
 	// Marks may be nil.
-	Marks replica.Marks
+	Marks replica.Pledges
 
 	// These are 0, but in a simulation, which makes them small.
 	FeedSegmentBlocks uint64

@@ -117,7 +117,7 @@ func (n *Node) Open() (err error) {
 		Layout: n.layout, Router: n.router, Peers: others, Pool: n.searcher.Pool(), Arrivals: n.searcher.Arrivals(), Predictor: models, Metrics: n.metrics,
 		Applied: n.feeds.Applied, Spare: n.spare, Strained: func() bool { return n.intake.Decision().ShortOfCPU }, Keys: keys,
 	}, replica.Config{
-		Transport: transport{n.mesh, n.Network, n.feeds}, Marks: n.Marks, KeepVote: n.KeepVote, Cores: n.Cores, Spare: n.spare, DiskBytes: n.LogSizedFor,
+		Transport: transport{n.mesh, n.Network, n.feeds}, Pledges: n.Marks, KeepVote: n.KeepVote, Cores: n.Cores, Spare: n.spare, DiskBytes: n.LogSizedFor,
 		Lost: func(peer replica.NodeID) bool { return !n.mesh.Alive(uint32(peer)) },
 		RoundTrip: func(peer replica.NodeID) time.Duration {
 			trip, _ := n.mesh.RoundTrip(uint32(peer))

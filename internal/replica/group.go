@@ -218,7 +218,7 @@ func (g *Group) begin(stored consensus.Stored, p consensus.Point) {
 	g.life, g.endLife = context.WithCancel(g.ctx)
 	g.placed, g.checkpointed = nil, p.Applied
 	opts := consensus.Options{
-		ID: g.host.cfg.ID, Seed: g.process.Uint64(), Spread: uint32(g.id), TailBytes: tailBytes, Mark: g.mark(), Absentee: g.absentee(), KeepVote: g.host.cfg.KeepVote,
+		ID: g.host.cfg.ID, Seed: g.process.Uint64(), Spread: uint32(g.id), TailBytes: tailBytes, Pledge: g.pledge(), Absentee: g.absentee(), KeepVote: g.host.cfg.KeepVote,
 		Process: g.host.log.Writer(),
 		Explain: func(term uint64, cause consensus.Cause) { g.logger.Info("an election", "term", term, "cause", cause) },
 		Loading: true, // so that nothing is applied before the machine can reach the core

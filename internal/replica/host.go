@@ -64,9 +64,9 @@ type Config struct {
 	TakenEra func(group GroupID, empty bool) uint64
 	// Keys encrypt the log and the checkpoints. They may be nil.
 	Keys *seal.Keyring
-	// Marks may be nil. Every start then counts as one on a disk that may be old.
-	Marks Marks
-	// KeepVote is how long an absent voter keeps its vote, if no other member can take it. 0 means as long as marks last.
+	// Pledges may be nil. Every start then counts as one on a disk that may be old.
+	Pledges Pledges
+	// KeepVote is how long an absent voter keeps its vote, if no other member can take it. 0 means as long as pledges last.
 	KeepVote time.Duration
 	// Grown, if set, is called each time the groups have taken a little more data,
 	// before they take the next. A replica that catches up can fill a disk between
@@ -191,7 +191,7 @@ func Open(cfg Config) (*Host, error) {
 
 func open(cfg Config) (*Host, error) {
 	cfg.FS, cfg.Process, cfg.Logger = cmp.Or(cfg.FS, vfs.System), cmp.Or(cfg.Process, loop.System), cmp.Or(cfg.Logger, slog.Default())
-	cfg.KeepVote = cmp.Or(cfg.KeepVote, timing.MarksLast)
+	cfg.KeepVote = cmp.Or(cfg.KeepVote, timing.PledgesLast)
 	h := &Host{
 		cfg: cfg, tasks: loop.NewGroup(cfg.Process), failed: make(chan error, 1), resting: map[GroupID]*consensus.Stored{}, checkpointed: map[GroupID]bool{},
 		replayDue: loop.NewBell(), sending: loop.NewLock(maxSending), receiving: loop.NewLock(maxReceiving),

@@ -56,7 +56,7 @@ func (g *Group) Beget(id GroupID, era, salt uint64, machineFor func(*Group) Mach
 		return false
 	}
 	if stored.Term == 0 {
-		h.markBirth(id, birth.Mark)
+		h.pledgeBirth(id, birth.Pledge)
 	}
 	child := newGroup(h, id)
 	child.machine = machineFor(child)
@@ -90,7 +90,7 @@ func (g *Group) MissBirth(id GroupID, passed bool) {
 	defer h.mu.Unlock()
 	if g.core != nil && g.core.MayBeget() && h.running()[id] == nil && h.resting[id] == nil {
 		if passed {
-			h.markBirth(id, g.core.MissedMark())
+			h.pledgeBirth(id, g.core.MissedPledge())
 		}
 		h.resting[id] = new(consensus.MissedBirth())
 		h.bury(id, h.resting[id])

@@ -113,7 +113,7 @@ func splitAt(number uint64) func(replica.GroupID, *replica.Group, *recorder) {
 func splitBesideAGap(t *testing.T, afterGap int) (*cluster, *atomic.Int32) {
 	c, begun := newCluster(t, 1, smallDisk, 1, 2, 3), new(atomic.Int32)
 	c.stop(1, 2, 3)
-	c.adjust = func(cfg *replica.Config) { cfg.KeepVote = timing.MarksLast }
+	c.adjust = func(cfg *replica.Config) { cfg.KeepVote = timing.PledgesLast }
 	c.start(1, 2, 3)
 	c.place(1, 1, 2, 3)
 	c.awaitStatus("follows node 1", leaderIs(1), 1, 2, 3)

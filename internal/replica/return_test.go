@@ -16,25 +16,25 @@ import (
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 
-// memory is the marks of a machine that stays up.
+// memory is the pledges of a machine that stays up.
 type memory struct{ sync.Map }
 
-func (m *memory) Store(group uint32, mark []byte) { m.Map.Store(group, slices.Clone(mark)) }
+func (m *memory) Store(group uint32, pledge []byte) { m.Map.Store(group, slices.Clone(pledge)) }
 
 func (m *memory) Load(group uint32) []byte {
 	stored, _ := m.Map.Load(group)
-	mark, _ := stored.([]byte)
-	return mark
+	pledge, _ := stored.([]byte)
+	return pledge
 }
 
-// newUsualCluster has three nodes with marks and the default settings.
+// newUsualCluster has three nodes with pledges and the default settings.
 func newUsualCluster(t *testing.T, groups int) *cluster {
 	t.Parallel()
 	c := newCluster(t, groups, smallDisk, 1, 2, 3)
 	c.stop(1, 2, 3)
 	var machines [4]memory
 	c.adjust = func(cfg *replica.Config) {
-		cfg.Marks, cfg.KeepVote = &machines[cfg.ID], 0
+		cfg.Pledges, cfg.KeepVote = &machines[cfg.ID], 0
 	}
 	c.start(1, 2, 3)
 	c.check(1, 2, 3)
@@ -88,10 +88,10 @@ func TestGroupCommitsBeforeANodeHasLoadedItsCheckpoint(t *testing.T) {
 	}
 }
 
-// The second group's own mark shows nothing amiss, since that group has been idle.
+// The second group's own pledge shows nothing amiss, since that group has been idle.
 func TestNoGroupOfARestoredDiskCountsAsCurrent(t *testing.T) {
 	c := newUsualCluster(t, 2)
-	c.stop(1) // so that the entry needs node 3's answer. One that it had only applied would be in no mark.
+	c.stop(1) // so that the entry needs node 3's answer. One that it had only applied would be in no pledge.
 	c.write(1, 100)
 	c.check(2, 3)
 	restore := c.backUp(3)

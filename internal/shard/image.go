@@ -16,7 +16,7 @@ import (
 // Image is a State at one moment. It may be written from any goroutine.
 //
 //	whole:      | version (1) | head, after its length (4) | tables |
-//	checkpoint: | version (1) | head, after its length (4) | tablefile.Mark (8, 8, 4) |
+//	checkpoint: | version (1) | head, after its length (4) | tablefile.Extent (8, 8, 4) |
 //
 // parts.appendHead gives the order of the head, and parts.tables that of the tables.
 type Image struct {
@@ -133,7 +133,7 @@ func (p *parts) readTables(r io.Reader, from table.File, whole bool) error {
 	if whole {
 		return p.tables().Read(r)
 	}
-	var mark tablefile.Mark
+	var mark tablefile.Extent
 	if err := binary.Read(r, binary.LittleEndian, &mark); err != nil {
 		return err
 	}

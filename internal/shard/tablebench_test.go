@@ -75,12 +75,12 @@ type countingFile struct {
 	written int64
 }
 
-func (l *countingFile) Begin(write func(io.Writer) error) (tablefile.Mark, error) {
+func (l *countingFile) Begin(write func(io.Writer) error) (tablefile.Extent, error) {
 	defer func() { l.written += l.Bytes() }()
 	return l.File.Begin(write)
 }
 
-func (l *countingFile) Append(write func(io.Writer) error) (tablefile.Mark, error) {
+func (l *countingFile) Append(write func(io.Writer) error) (tablefile.Extent, error) {
 	defer func(before int64) { l.written += l.Bytes() - before }(l.Bytes())
 	return l.File.Append(write)
 }

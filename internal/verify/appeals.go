@@ -66,7 +66,7 @@ func (b *Budget) DropAppeals(at func(frame.DevAddr) bool) {
 	p.refilled = p.refilled || len(p.appeals) < before // only a whole save takes them out of the state
 }
 
-// allowAppeal takes what a frame has just been charged. Leaders that know of no marks know of no appeals either.
+// allowAppeal takes what a frame has just been charged. Leaders that know of no stamps know of no appeals either.
 func (p *plainBuckets) allowAppeal(f Frame, d debit, trials int) {
 	if p.refunds.allowed && d.bucket == imported && d.station == f.Station {
 		p.setAppeal(f, p.appeals.costOf(f)+float32(float64(trials)*priceAfter(d.tests)))

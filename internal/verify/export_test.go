@@ -45,8 +45,8 @@ func (b *Budget) FillPlain() {
 	}
 }
 
-// Marks returns how many there are.
-func (b *Budget) Marks() int { return len(b.plain.refunds.marks.queue) }
+// Stamps returns how many there are.
+func (b *Budget) Stamps() int { return len(b.plain.refunds.stamps.queue) }
 
 // RepairLevel returns the trials that repair's bucket holds.
 func (b *Budget) RepairLevel() float64 { return b.plain.openRepairs().level / micRisk }

@@ -10,7 +10,7 @@ import (
 // was no risk, since the rest of the frame is right, and the MIC's first byte shows that. But a forger who saw
 // that a failure was free would know that byte. These rules keep what it learns to a factor of 32/31:
 //
-//  1. A counter gets one test while it is expected, and one while it is skipped. A mark says so, whatever the outcome.
+//  1. A counter gets one test while it is expected, and one while it is skipped. A stamp says so, whatever the outcome.
 //  2. A test costs nothing if the first byte is right. Otherwise it costs 32 trials one time in 32, by a secret draw, and else nothing.
 //  3. Once there may have been tests, every trial costs 32/31 more for each test that its counter can have had.
 //
@@ -22,20 +22,20 @@ const (
 	leastForLumps = 8 * lump * micRisk
 	// Tests begin, for good, once stations other than a frame's own have taken a bucket below this part of its opening balance.
 	testsBelow = 0.75
-	// Any of the meters that are in step may be the sender. But a crowd's tests would take too many marks.
+	// Any of the meters that are in step may be the sender. But a crowd's tests would take too many stamps.
 	mostTestsOfAFrame = 4
 	// eachHistory can give a counter so many tests: one in each zone.
 	eachHistory = 2
 )
 
-// refunds is what the tests need. begun and marks are saved with the buckets, so no election or split forgets them.
+// refunds is what the tests need. begun and stamps are saved with the buckets, so no election or split forgets them.
 type refunds struct {
 	allowed, begun bool
 	lostHistories  int
-	marks          marks
+	stamps         stamps
 }
 
-// AllowRefunds is for a shard all of whose leaders will know of marks. Each restore or accepted loss that has led to it forgot some.
+// AllowRefunds is for a shard all of whose leaders will know of stamps. Each restore or accepted loss that has led to it forgot some.
 func (b *Budget) AllowRefunds(lostHistories int) {
 	b.plain.refunds.allowed, b.plain.refunds.lostHistories = true, lostHistories
 }
@@ -76,7 +76,7 @@ func (p *plainBuckets) floor(which int) float64 {
 	return lump * priceAfter(max(eachHistory, p.refunds.mostTests()))
 }
 
-// tests reports whether a failed guess gets a test, and if so marks its counter. It must not look at the MIC.
+// tests reports whether a failed guess gets a test, and if so stamps its counter. It must not look at the MIC.
 func (p *plainBuckets) tests(f Frame, g guess, which int, staked stakes) bool {
 	r, b, m := &p.refunds, &p.risk[which], &f.Meters[g.meter]
 	if !p.takesLumps(which) || !m.Current || slices.ContainsFunc(staked[:], p.isCrowds) || !r.begun && b.level+b.debts[f.Station] >= testsBelow*p.opening {
@@ -87,16 +87,16 @@ func (p *plainBuckets) tests(f Frame, g guess, which int, staked stakes) bool {
 	if left < 0 || which == imported && (left < cautionBelow*p.opening || b.debts[f.Station] >= lump*micRisk) {
 		return false
 	}
-	fresh := heldMark{mark{m.Session.Addr, m.Session.NwkSKey.Fingerprint(), g.fcnt, zones[which]}, shortName(f.Station), false}
-	if !r.marks.hasRoomFor(fresh) {
+	fresh := heldStamp{stamp{m.Session.Addr, m.Session.NwkSKey.Fingerprint(), g.fcnt, zones[which]}, shortName(f.Station), false}
+	if !r.stamps.hasRoomFor(fresh) {
 		return false
 	}
-	p.addMark(fresh)
+	p.addStamp(fresh)
 	return true
 }
 
-func (p *plainBuckets) addMark(fresh heldMark) {
-	p.refunds.marks.add(fresh)
+func (p *plainBuckets) addStamp(fresh heldStamp) {
+	p.refunds.stamps.add(fresh)
 	p.refunds.begun, p.unsaved = true, fresh.append(p.unsaved)
 }
 

@@ -104,7 +104,7 @@ func skip(g *game, all []forgery) {
 		at[f.meter[0].Session.Addr] = f.meter
 	}
 	for range 8 {
-		g.SweepMarks(func(addr frame.DevAddr) ([]verify.Meter, bool) { return at[addr], true })
+		g.SweepStamps(func(addr frame.DevAddr) ([]verify.Meter, bool) { return at[addr], true })
 	}
 }
 
@@ -188,19 +188,19 @@ func TestDamageThatTheRadioMissesDelaysNoCleanFrame(t *testing.T) {
 					meters[0].Next++
 					b.SetRate(now, 30_000/shards)
 					b.ShareSurplus(now)
-					b.SweepMarks(func(frame.DevAddr) ([]verify.Meter, bool) { return meters, true })
+					b.SweepStamps(func(frame.DevAddr) ([]verify.Meter, bool) { return meters, true })
 					b.AppendCharges(nil)
 				}
 				t.Logf("%.2g wrong deliveries a year", b.Totals().PlainRisk*shards*365/20)
-				if mustWait := !refunds && c.model == "symbols"; mustWait != (waited > 0) || b.Marks() > 0 {
-					t.Errorf("%d clean frames waited, and %d marks are left", waited, b.Marks())
+				if mustWait := !refunds && c.model == "symbols"; mustWait != (waited > 0) || b.Stamps() > 0 {
+					t.Errorf("%d clean frames waited, and %d marks are left", waited, b.Stamps())
 				}
 			})
 		}
 	}
 }
 
-func TestOneStationLeavesRoomForOthersMarks(t *testing.T) {
+func TestOneStationLeavesRoomForOthersStamps(t *testing.T) {
 	b, m := verify.NewBudget(0, 0), meter(frame.Plain, 1, 1000)
 	b.AllowRefunds(0)
 	b.BeginTests()
@@ -211,9 +211,9 @@ func TestOneStationLeavesRoomForOthersMarks(t *testing.T) {
 	for range 5000 {
 		hear(1)
 	}
-	marks, charged := b.Marks(), b.Totals()
-	if hear(2); marks != 4096 || b.Totals() != charged {
-		t.Errorf("one station has %d marks, and another's damaged MIC took the totals from %+v to %+v", marks, charged, b.Totals())
+	stamps, charged := b.Stamps(), b.Totals()
+	if hear(2); stamps != 4096 || b.Totals() != charged {
+		t.Errorf("one station has %d marks, and another's damaged MIC took the totals from %+v to %+v", stamps, charged, b.Totals())
 	}
 }
 
@@ -247,7 +247,7 @@ func TestWrongKeysCostNoStationMoreThanOneLump(t *testing.T) {
 }
 
 // A fingerprint has 24 bits, so a fleet of 27 million is likely to have two meters with one address and one fingerprint.
-func TestAMarkOutlastsANeighbourWithItsKeysFingerprint(t *testing.T) {
+func TestAStampOutlastsANeighbourWithItsKeysFingerprint(t *testing.T) {
 	m, ahead, keys := meter(frame.Plain, 1, 1000), meter(frame.Plain, 2, 5000), map[frame.Fingerprint]frame.Key{}
 	for i, found := uint32(0), false; !found; i++ {
 		binary.LittleEndian.PutUint32(m.Session.NwkSKey[:], i)
@@ -262,7 +262,7 @@ func TestAMarkOutlastsANeighbourWithItsKeysFingerprint(t *testing.T) {
 		guess := bare(m, 1000)
 		guess[len(guess)-1] ^= 1 + ending
 		b.Clean(0, 1, plain, guess, meters)
-		b.SweepMarks(func(frame.DevAddr) ([]verify.Meter, bool) { return meters, true })
+		b.SweepStamps(func(frame.DevAddr) ([]verify.Meter, bool) { return meters, true })
 	}
 	if paid := b.Totals().PlainFailedTrials; paid < 99 {
 		t.Errorf("100 guesses at one counter cost %d trials", paid)

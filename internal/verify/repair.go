@@ -14,7 +14,7 @@ import (
 //  1. Bodies are tried in turn, up to the first match. Each that fails pays, and none after a match is computed.
 //  2. A body's MICs, and whether it gets a test, are chosen before its MIC is computed, and never by an earlier body's test.
 //  3. A failure with m MICs costs m trials. In a test it costs nothing if the MIC is near, and otherwise 32m one time in 32.
-//  4. An attempt is its counter's test, under the marks of refund.go, and tests each body once.
+//  4. An attempt is its counter's test, under the stamps of refund.go, and tests each body once.
 //
 // The chances that come with a body only decide whether it is worth trying. journal/plain-repair-risk.md has the proof.
 
@@ -135,10 +135,10 @@ func (b *Budget) Repair(now time.Duration, l *frame.Layout, a Attempt) (_ Repair
 
 type attempt struct {
 	Attempt
-	budget *Budget
-	now    time.Duration
-	left   float64 // the chance that no frame which has failed was the true one
-	marked []mark  // by this attempt
+	budget  *Budget
+	now     time.Duration
+	left    float64 // the chance that no frame which has failed was the true one
+	stamped []stamp // by this attempt
 }
 
 // A wager is how a body is tried.
@@ -170,9 +170,9 @@ func (s *attempt) try(body *Body, fcnt uint32) (mic uint32, matched bool) {
 		s.budget.totals.RepairMean += float64(trials) * p.price()
 	}
 	if w.tested {
-		if k := markFor(&body.Meter, fcnt); !slices.Contains(s.marked, k) {
-			s.marked = append(s.marked, k)
-			p.addMark(heldMark{k, shortName(s.Station), true})
+		if k := stampFor(&body.Meter, fcnt); !slices.Contains(s.stamped, k) {
+			s.stamped = append(s.stamped, k)
+			p.addStamp(heldStamp{k, shortName(s.Station), true})
 		}
 		if trials *= lump; s.secret(body, fcnt, w.mics)%lump != 0 || r.isNear(s.Near, body.Data, mic) {
 			trials = 0
@@ -236,9 +236,9 @@ func (s *attempt) choose(body *Body, fcnt uint32) (best wager) {
 }
 
 func (s *attempt) mayTest(m *Meter, fcnt uint32) bool {
-	p, k := &s.budget.plain, markFor(m, fcnt)
+	p, k := &s.budget.plain, stampFor(m, fcnt)
 	if k.zone == noZone || !m.Current || p.repairs.opening < leastForLumps || p.refunds.mostTests() > mostTestsInRepair {
 		return false
 	}
-	return slices.Contains(s.marked, k) || p.refunds.marks.hasRoomFor(heldMark{k, shortName(s.Station), true})
+	return slices.Contains(s.stamped, k) || p.refunds.stamps.hasRoomFor(heldStamp{k, shortName(s.Station), true})
 }

@@ -19,8 +19,8 @@ import (
 // Records of two words may follow the last bucket: the later charges, and what refunds and appeals need. By their bytes:
 //
 //	charge:           bucket (1) | 0, or 1 if it is only owed (1) | tests that set its price (1) | zeros (5) | station (8)
-//	mark:             zone (1)   | 2 (1) | key's fingerprint (3) | 1 if it is repair's (1) | station's short name (2) | address (4) | counter (4)
-//	tests have begun: a mark of no zone
+//	stamp:             zone (1)   | 2 (1) | key's fingerprint (3) | 1 if it is repair's (1) | station's short name (2) | address (4) | counter (4)
+//	tests have begun: a stamp of no zone
 //	repair's bucket:  0 (1) | 3 (1) | zeros (2) | the price's logarithm, as a single (4) | level (8)
 //	a debt to it:     0 (1) | 4 (1) | zeros (2) | debt, as a single (4) | station (8)
 //	appeal:           0 (1) | 5 (1) | zeros (2) | its cost, as a single, or 0 if it has ended (4) | a hash of its frame and station (8)
@@ -32,7 +32,7 @@ import (
 const (
 	recordCharged = iota
 	recordOwed
-	recordMark
+	recordStamp
 	recordRepairs
 	recordRepairDebt
 	recordAppeal
@@ -72,12 +72,12 @@ func (p *plainBuckets) enter(d debit) {
 	p.unsaved = le.AppendUint64(append(p.unsaved, head[:]...), d.station)
 }
 
-func (k heldMark) append(dst []byte) []byte {
+func (k heldStamp) append(dst []byte) []byte {
 	var ofRepair byte
 	if k.ofRepair {
 		ofRepair = 1
 	}
-	dst = le.AppendUint16(append(dst, byte(k.zone), recordMark, k.key[0], k.key[1], k.key[2], ofRepair), k.station)
+	dst = le.AppendUint16(append(dst, byte(k.zone), recordStamp, k.key[0], k.key[1], k.key[2], ofRepair), k.station)
 	return le.AppendUint32(le.AppendUint32(dst, uint32(k.addr)), k.fcnt)
 }
 
@@ -117,10 +117,10 @@ func (p *bucket) recall(debtor Station, debt float64) {
 func (p *plainBuckets) applyRecord(r []byte) {
 	single, word := float64(math.Float32frombits(le.Uint32(r[4:]))), le.Uint64(r[8:])
 	switch r[1] {
-	case recordMark:
+	case recordStamp:
 		if p.refunds.begun = true; zone(r[0]) != noZone {
-			k := mark{frame.DevAddr(le.Uint32(r[8:])), frame.Fingerprint(r[2:]), le.Uint32(r[12:]), zone(r[0])}
-			p.refunds.marks.add(heldMark{k, le.Uint16(r[6:]), r[5] == 1})
+			k := stamp{frame.DevAddr(le.Uint32(r[8:])), frame.Fingerprint(r[2:]), le.Uint32(r[12:]), zone(r[0])}
+			p.refunds.stamps.add(heldStamp{k, le.Uint16(r[6:]), r[5] == 1})
 		}
 	case recordRepairs:
 		p.repairs.opened, p.repairs.level, p.repairs.price.doublings = true, math.Float64frombits(word), single
@@ -169,9 +169,9 @@ func (b *Budget) AppendPlain(dst []byte, now time.Duration) []byte {
 		dst = b.plain.repairs.append(dst)
 	}
 	if b.plain.refunds.begun {
-		dst = heldMark{}.append(dst)
+		dst = heldStamp{}.append(dst)
 	}
-	for _, k := range b.plain.refunds.marks.queue {
+	for _, k := range b.plain.refunds.stamps.queue {
 		dst = k.append(dst)
 	}
 	// A full bucket shuts no station out. The surplus stops within a trial of that, and no later save may come.
@@ -212,7 +212,7 @@ func (b *Budget) restorePlain(saved []byte, now, ago time.Duration) (rates [grou
 	}
 	b.plain.repairs.opened, b.plain.appeals = false, nil
 	clear(b.plain.repairs.debts)
-	for b.plain.refunds.marks = (marks{}); len(saved) >= recordBytes; saved = saved[recordBytes:] {
+	for b.plain.refunds.stamps = (stamps{}); len(saved) >= recordBytes; saved = saved[recordBytes:] {
 		b.plain.applyRecord(saved)
 	}
 	return rates

@@ -56,9 +56,9 @@ func (b *Budget) Half(now time.Duration, of int) *Budget {
 	half.plain.work.takeHalfOf(&b.plain.work, now)
 	half.plain.appeals = slices.Clone(b.plain.appeals) // whole, since half of a station's frames go with half of its debt
 	half.plain.refunds = b.plain.refunds
-	half.plain.refunds.marks = marks{}
-	for _, k := range b.plain.refunds.marks.queue {
-		half.plain.refunds.marks.add(k)
+	half.plain.refunds.stamps = stamps{}
+	for _, k := range b.plain.refunds.stamps.queue {
+		half.plain.refunds.stamps.add(k)
 	}
 	return half
 }

@@ -65,9 +65,9 @@ const (
 	// is how long it may be stalled, or its process gone: that leaves time for a restart.
 	DemoteSilent = 5 * time.Second
 	Demote       = 10 * time.Second
-	// MarksLast is how long a node's marks hold without a process. With nobody to take its vote, a
+	// PledgesLast is how long a node's pledges hold without a process. With nobody to take its vote, a
 	// voter keeps it for as long, since it could come back and elect a leader with either of the others.
-	MarksLast = 10 * time.Minute
+	PledgesLast = 10 * time.Minute
 	// Skip is how long commits wait for a follower to fetch the entries that it missed, before it skips them.
 	Skip = 1500 * time.Millisecond
 	// RetainEntries is how long the log is kept for a silent member.

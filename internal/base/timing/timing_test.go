@@ -20,7 +20,7 @@ func TestOrder(t *testing.T) {
 		{Hold + Patience + CommitWait, Deadline, "a verdict is in time when a late node fails"},
 		{DiskStalled, Demote, "a stalled leader hands over before it is demoted"},
 		{Demote, RetainEntries, "a demoted member can still catch up without a snapshot"},
-		{Demote, MarksLast, "a vote is handed on sooner than it is given up"},
+		{Demote, PledgesLast, "a vote is handed on sooner than it is given up"},
 		{Skip + failover, Hold, "a follower that is far behind holds up no verdict"},
 		{2 * Tick, StatusLasts, "a status outlasts one late tick"},
 

@@ -11,8 +11,8 @@ type Proof uint8
 const (
 	// Unproven replicas have nothing to show.
 	Unproven Proof = iota
-	// ByMark counts only beside a witness, whose roster would name any later life of the replica.
-	ByMark
+	// ByPledge counts only beside a witness, whose roster would name any later life of the replica.
+	ByPledge
 	// Certain needs no witness, as after an operator's word.
 	Certain
 )
@@ -20,7 +20,7 @@ const (
 // Vote is one that a candidate has been granted.
 type Vote struct {
 	Trust Trust
-	// Proof is ByMark only if the voter has judged that by the candidate's roster.
+	// Proof is ByPledge only if the voter has judged that by the candidate's roster.
 	Proof Proof
 	// Blank says that the voter has no memory by which to judge the candidate.
 	Blank bool
@@ -44,7 +44,7 @@ type Ballot struct {
 
 // Cast adds a vote, and says whether it counts.
 func (b *Ballot) Cast(m *Members, from NodeID, v Vote) bool {
-	v.Trust = Weight(v.Trust, v.Proof == Certain || v.Proof == ByMark && m.Witnesses(b.Candidate, from))
+	v.Trust = Weight(v.Trust, v.Proof == Certain || v.Proof == ByPledge && m.Witnesses(b.Candidate, from))
 	if v.Newborn && v.Trust != Trusted {
 		return false
 	}
@@ -61,12 +61,12 @@ func (b *Ballot) Cast(m *Members, from NodeID, v Vote) bool {
 }
 
 // Won says whether the votes suffice. The candidate's proof is given anew, since any roster may
-// disprove its mark. That was last proven in a term, to which every voter's roster must reach back.
+// disprove its pledge. That was last proven in a term, to which every voter's roster must reach back.
 func (b *Ballot) Won(m *Members, own Proof, proven uint64) bool {
 	if b.OfSurvivors {
 		return m.Elects(func(id NodeID) (Trust, bool) { return Suspect, b.Has(id) })
 	}
-	witnessed := own == ByMark && m.Small()
+	witnessed := own == ByPledge && m.Small()
 	for _, v := range b.votes {
 		witnessed = witnessed && v.NamesAfter <= proven
 	}

@@ -66,10 +66,10 @@ func (m *Members) Blanks() int {
 }
 
 // Small says whether no half has more than MinSize voters. A replica that is not Trusted is then admitted
-// only with the votes of all the others, so any one of them can tell whether it has lived elsewhere since its mark.
+// only with the votes of all the others, so any one of them can tell whether it has lived elsewhere since its pledge.
 func (m *Members) Small() bool { return max(len(m.Voters), len(m.Outgoing)) <= MinSize }
 
-// Witnesses says whether one node's roster can confirm another's mark. It speaks only for the halves that it votes in.
+// Witnesses says whether one node's roster can confirm another's pledge. It speaks only for the halves that it votes in.
 func (m *Members) Witnesses(witness, marked NodeID) bool {
 	beside := func(half []NodeID) bool { return slices.Contains(half, witness) || !slices.Contains(half, marked) }
 	return m.Small() && beside(m.Voters) && beside(m.Outgoing)

@@ -95,7 +95,7 @@ func elect(voters int, own Proof, granted set, vote func(NodeID) Vote) bool {
 func TestEveryBallotOfUpToFiveVoters(t *testing.T) {
 	for voters, c := range map[int]struct {
 		majority, blanks int
-		marks            bool
+		pledges          bool
 	}{1: {1, 1, true}, 2: {2, 1, true}, 3: {2, 1, true}, 4: {3, 1, false}, 5: {3, 2, false}} {
 		all := firstNodes(voters)
 		for some := range all.subsets() {
@@ -116,8 +116,8 @@ func TestEveryBallotOfUpToFiveVoters(t *testing.T) {
 			check("trusted", elect(voters, Unproven, some, others(Vote{Trust: Trusted})), most)
 			check("suspect", elect(voters, Unproven, some, others(Vote{})), some == all)
 			check("vouched for", elect(voters, Certain, some, others(Vote{Proof: Certain, Newborn: true})), most)
-			check("marked", elect(voters, ByMark, some, others(Vote{Proof: ByMark})), most && c.marks || some == all)
-			check("marked, and no witnesses", elect(voters, ByMark, some, others(Vote{Proof: ByMark, NamesAfter: 2})), some == all)
+			check("marked", elect(voters, ByPledge, some, others(Vote{Proof: ByPledge})), most && c.pledges || some == all)
+			check("marked, and no witnesses", elect(voters, ByPledge, some, others(Vote{Proof: ByPledge, NamesAfter: 2})), some == all)
 			check("the blank ones", elect(voters, Unproven, all, func(id NodeID) Vote { return Vote{Blank: some.has(id)} }), some.size() <= c.blanks)
 			check("the newborn ones", elect(voters, Unproven, all, func(id NodeID) Vote { return Vote{Newborn: some.has(id)} }), some == 0)
 		}

@@ -13,7 +13,7 @@ type NodeID uint32
 
 // The bounds of a group's size, which is the number of voters that it should have.
 const (
-	// MinSize is also the only size that needs marks, demotion or widening to outlast a second fault, and the only one that they are safe for.
+	// MinSize is also the only size that needs pledges, demotion or widening to outlast a second fault, and the only one that they are safe for.
 	MinSize = 3
 	MaxSize = 5
 )

@@ -5,13 +5,13 @@ import (
 	"slices"
 )
 
-// RosterLength is how many admissions a roster lists. It must fit in a mark.
+// RosterLength is how many admissions a roster lists. It must fit in a pledge.
 const RosterLength = 8
 
 // Life names a process, by the low half of its replicas' boots. It is never 0.
 type Life uint32
 
-// Unnamed stands for any lives of its node up to its term. A release that takes it for one life gives its mark up, which is safe.
+// Unnamed stands for any lives of its node up to its term. A release that takes it for one life gives its pledge up, which is safe.
 const Unnamed Life = 1
 
 // Admission says that the winner of term may have let a new life of a node follow it.
@@ -60,10 +60,10 @@ func (r *Roster) Add(a Admission) {
 	clear(r.List[copy(r.List[:], list):])
 }
 
-// shorten makes one unnamed admission of the oldest two of the node that has most, so that one node's restarts void no other's mark.
-// Only a list that has more nodes than can vote by marks gives up its oldest, which is how former members leave it.
+// shorten makes one unnamed admission of the oldest two of the node that has most, so that one node's restarts void no other's pledge.
+// Only a list that has more nodes than can vote by pledges gives up its oldest, which is how former members leave it.
 func (r *Roster) shorten(list []Admission) []Admission {
-	places := map[NodeID][]int{list[0].Node: nil} // the newest does not count, since its node's mark is about to be judged
+	places := map[NodeID][]int{list[0].Node: nil} // the newest does not count, since its node's pledge is about to be judged
 	var most []int
 	for i := 1; i < len(list); i++ {
 		node := list[i].Node
@@ -80,7 +80,7 @@ func (r *Roster) shorten(list []Admission) []Admission {
 	return slices.Delete(list, oldest, oldest+1)
 }
 
-// Retire makes room in a full list. It merges the admissions of a node up to the term in which its mark was proven, which cost that mark nothing.
+// Retire makes room in a full list. It merges the admissions of a node up to the term in which its pledge was proven, which cost that pledge nothing.
 func (r *Roster) Retire(node NodeID, proven uint64) {
 	past := func(a Admission) bool { return a.Node == node && a.Term <= proven }
 	if r.List[RosterLength-1] == (Admission{}) {

@@ -14,7 +14,7 @@ import (
 // The survivor's disk is then lost while some gap is still open.
 func TestNodeReturnsAfterMinutesAsAnotherIsLost(t *testing.T) {
 	reshape := func(s *shape) {
-		s.nodes, s.shards, s.logSizedFor, s.keepVote = 3, 8, 2<<20, timing.MarksLast
+		s.nodes, s.shards, s.logSizedFor, s.keepVote = 3, 8, 2<<20, timing.PledgesLast
 	}
 	scenario(t, 66, reshape, func(c *cluster) {
 		absent := c.anyMachine()
@@ -38,7 +38,7 @@ func TestNodeReturnsAfterMinutesAsAnotherIsLost(t *testing.T) {
 
 // The sender closes no connection, since it has lost its power. It may be back at once.
 func TestASnapshotsSenderFallsSilent(t *testing.T) {
-	scenario(t, 25, func(s *shape) { shortLog(s); s.keepVote = timing.MarksLast }, func(c *cluster) {
+	scenario(t, 25, func(s *shape) { shortLog(s); s.keepVote = timing.PledgesLast }, func(c *cluster) {
 		sender, behind, third := c.trio()
 		behind.kill()
 		c.wait(20 * time.Second)

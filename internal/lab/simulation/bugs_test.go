@@ -39,9 +39,9 @@ var bugs = []bug{
 	{"frames lose their claim when a second import overtakes their retry", singleMix + "mistakes", []edit{{"leader/retry/round.go", "pop(&r.frames)\n\t\t\tused++", "r.vacant = append(r.vacant, pop(&r.frames).addr)\n\t\t\tused++"}}},
 	{"frames lose their claim when an EUI is corrected", singleMix + "mistakes", []edit{{"shard/counters/join.go", "s.join(r, s.copyOf(other),", "delete(s.keptOnly, other)\ns.join(r, s.copyOf(other),"}}},
 	{"a frame that meets its meter's removal is not kept", singleMix + "removals", []edit{{"shard/deliver.go", "if d.whyUnusable(&o) != api.Reason_REASON_UNSPECIFIED {", "if false {"}}},
-	{"a mark counts though its node has since lived elsewhere", overlappingMix + "relays", []edit{
+	{"a pledge counts though its node has since lived elsewhere", overlappingMix + "relays", []edit{
 		{"cluster/quorum/roster.go", "\t\tr.Add(a)\n", "_ = a\n"}, // a replica knows only the lives that it has heard for itself
-		{"replica/consensus/roster.go", "c.mark.roster.Join(theirs)", "c.mark.roster.Join(theirs)\nif m.Trust == quorum.Suspect && m.Commit == 0 {\nc.mark.roster.Add(quorum.Admission{Node: from, Life: lifeOf(c.peer(from).boot), Term: c.Term + 1})\n}"},
+		{"replica/consensus/roster.go", "c.pledge.roster.Join(theirs)", "c.pledge.roster.Join(theirs)\nif m.Trust == quorum.Suspect && m.Commit == 0 {\nc.pledge.roster.Add(quorum.Admission{Node: from, Life: lifeOf(c.peer(from).boot), Term: c.Term + 1})\n}"},
 		withoutAssertions,
 	}},
 
@@ -64,9 +64,9 @@ var bugs = []bug{
 	{"a snapshot lacks the kept frames", singleMix + "snapshots", []edit{{"node/hosted/image.go", "feed.Retention{Needed: im.keptState.First}", "feed.Retention{Needed: im.keptState.End}"}}},
 	{"an erasure covers later readings", randomRun, []edit{{"shard/erased/erased.go", "position < x.all.Readings && slices", "slices"}, {"shard/erased/erased.go", "position < r.Readings &&", "r.Readings > 0 &&"}}},
 
-	{"a mark vouches for a disk whose log is older", overlappingMix + "relays", []edit{ // either check is enough by itself
-		{"replica/consensus/mark.go", "(s.log.holds(m.Last) ||", "(true ||"},
-		{"replica/marks.go", "if stored < marked {", "if false && stored < marked {"},
+	{"a pledge vouches for a disk whose log is older", overlappingMix + "relays", []edit{ // either check is enough by itself
+		{"replica/consensus/pledge.go", "(s.log.holds(m.Last) ||", "(true ||"},
+		{"replica/pledges.go", "if stored < pledged {", "if false && stored < pledged {"},
 	}},
 
 	{"a replica answers too soon, and no assertion stops it", overlappingMix + "blackouts", []edit{answersEarly, withoutAssertions}},
@@ -77,11 +77,11 @@ var bugs = []bug{
 	{"a parent's checkpoint does not wait for its children's", "TestPowerFailsBeforeTheChildrenHaveCheckpoints", []edit{{"replica/offspring.go", "return child.unsaved.Load()", "return false"}}},
 	{"a child with no checkpoint starts before its parent", "TestPowerFailsBeforeTheChildrenHaveCheckpoints", []edit{{"replica/consensus/offspring.go", "s.log.base.Index == 1", "false"}}},
 	{"a child on a restored disk is trusted", "TestRestoredDiskAppliesASplitAgain -seeds 4000", []edit{{"replica/consensus/offspring.go", "if b.first {", "if true {"}}},
-	{"no new child is trusted", "TestLeaderIsLostAsItsShardIsSealed", []edit{ // its first mark is enough by itself
+	{"no new child is trusted", "TestLeaderIsLostAsItsShardIsSealed", []edit{ // its first pledge is enough by itself
 		{"replica/consensus/offspring.go", "if b.first {", "if false {"},
 		{"replica/offspring.go", "if stored.Term == 0 {", "if false {"},
 	}},
-	{"a child's first mark counts though its node has lived elsewhere", "TestAMarkFromBeforeASplitIsJudgedByTheChildren", []edit{{"replica/consensus/offspring.go", "proven: id.Term", "proven: id.Term + 1000"}}},
+	{"a child's first pledge counts though its node has lived elsewhere", "TestAMarkFromBeforeASplitIsJudgedByTheChildren", []edit{{"replica/consensus/offspring.go", "proven: id.Term", "proven: id.Term + 1000"}}},
 	{"a child does not inherit a vouch", "TestVouchDuringASplit", []edit{{"replica/consensus/offspring.go", "c.voucher.vouchEnds != 0", "false"}}},
 	{"a replica that missed a split counts as wiped", "TestReplicaMissesASplitAndAnotherIsWiped", []edit{{"node/hosted/image.go", "s.missSplit(state.Children())", ""}}},
 	{"a child starts empty beside a parent that will split", "TestDiskIsLostJustAfterASplitCommits", []edit{{"node/hosted/split.go", "urgent && parent.Replica.Empty()", "urgent"}}},
@@ -91,7 +91,7 @@ var bugs = []bug{
 		// Or else a member learns that the entry was committed, and applies it before the snapshot.
 		{"replica/consensus/leader.go", "m.Config = c.endOf(c.peer(to).termInDoubt)", ""},
 	}},
-	{"any snapshot gives marks to the children that it passes", "TestANodeThatSawASplitElsewhereGetsNoMarksWithItsSnapshot", []edit{{"replica/consensus/offspring.go", "!sinceMark ||", "!sinceMark && false ||"}}},
+	{"any snapshot gives pledges to the children that it passes", "TestANodeThatSawASplitElsewhereGetsNoMarksWithItsSnapshot", []edit{{"replica/consensus/offspring.go", "!sincePledge ||", "!sincePledge && false ||"}}},
 	{"a parent sends no snapshot until its children have leaders", "TestPowerFailsAsASplitFindsAReplicaBehind", []edit{{"replica/snapshot.go", "g.keepsSnapshot(to)", "g.withholds()"}}},
 	{"a split that an accepted loss took back is not made again", "TestAcceptedLossTakesASplitBack", []edit{{"node/steering/split.go", "again := shards.Sealed(number)", "again := false"}}},
 	{"a parent that is sealed again begins its children again", "TestAcceptedLossOfASealedShardSparesItsChildren", []edit{{"node/steering/split.go", "split.Begun = append(split.Begun, uint32(child))", ""}}},

@@ -218,7 +218,7 @@ func TestANodeRegainsTheStartOfItsHistory(t *testing.T) {
 }
 
 func TestASnapshotTakesAwayNoHistory(t *testing.T) {
-	scenario(t, 50, func(s *shape) { fillsFiles(3)(s); s.keepVote = timing.MarksLast }, func(c *cluster) {
+	scenario(t, 50, func(s *shape) { fillsFiles(3)(s); s.keepVote = timing.PledgesLast }, func(c *cluster) {
 		var behind *machine
 		c.withoutMajority(func() {
 			var spoilt, sound *machine

@@ -14,7 +14,7 @@ import (
 )
 
 func oneSmallDisk(s *shape) {
-	s.nodes, s.shards, s.rate, s.diskBytes, s.keepVote = 3, 1, 1500, 256<<20, timing.MarksLast
+	s.nodes, s.shards, s.rate, s.diskBytes, s.keepVote = 3, 1, 1500, 256<<20, timing.PledgesLast
 }
 
 // shrinkADisk gives a node the smallest that is supported.

@@ -159,7 +159,7 @@ func (c *cluster) holdGapOpen() (leader, gapped, away *machine, mend func()) {
 
 func withGaps(s *shape) {
 	fillsFiles(3)(s)
-	s.rate, s.logSizedFor, s.keepVote = 100, 4<<20, timing.MarksLast
+	s.rate, s.logSizedFor, s.keepVote = 100, 4<<20, timing.PledgesLast
 }
 
 // The survivors have every commit between them, so no promise is excused.

@@ -20,7 +20,7 @@ import (
 	"fernmoor.example/reweave/internal/node"
 	"fernmoor.example/reweave/internal/node/hosted"
 	"fernmoor.example/reweave/internal/node/layout"
-	"fernmoor.example/reweave/internal/store/marks"
+	"fernmoor.example/reweave/internal/store/pledges"
 	"fernmoor.example/reweave/internal/store/vfs"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
@@ -350,7 +350,7 @@ func (m *machine) leap(d time.Duration) {
 	if m.life != nil {
 		m.life.Leap(d)
 	}
-	if d > marks.Lasts {
+	if d > pledges.Lasts {
 		for _, former := range m.former {
 			clear(former.marks)
 		}

@@ -38,7 +38,7 @@ func (c *cluster) missASplit() (waits error) {
 	return waits
 }
 
-func keepsVotesOnAShortLog(s *shape) { shortLog(s); s.keepVote = timing.MarksLast }
+func keepsVotesOnAShortLog(s *shape) { shortLog(s); s.keepVote = timing.PledgesLast }
 
 func TestANodeThatMissedASplitStandsInAtOnce(t *testing.T) {
 	scenario(t, 25, keepsVotesOnAShortLog, func(c *cluster) { c.check(c.missASplit()) })
@@ -93,7 +93,7 @@ func TestANodeThatSawASplitElsewhereGetsNoMarksWithItsSnapshot(t *testing.T) {
 		if !c.Run(patience, func() bool { return len(moved.marks[child]) > 0 }) {
 			c.fail("stuck: the child does not start")
 		}
-		if m, err := consensus.ParseMark(moved.marks[child]); err == nil && m.Last.Index == 0 {
+		if m, err := consensus.ParsePledge(moved.marks[child]); err == nil && m.Last.Index == 0 {
 			c.fail("lost: a child that has forgotten its log has a mark")
 		}
 	})

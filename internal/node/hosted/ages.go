@@ -18,22 +18,22 @@ import (
 // positions are a place in each of a shard's two feeds of history.
 type positions struct{ Readings, Verdicts uint64 }
 
-// mark says that the records before some positions were stored by a time on the shard's clock.
-type mark struct {
+// milestone says that the records before some positions were stored by a time on the shard's clock.
+type milestone struct {
 	Clock time.Duration
 	Ends  positions
 }
 
 // ages tells how long ago a shard's records were stored. It goes by the shard's own clock, which
 // no node's time of day affects, and which never runs faster than real time. So a record is at least as old as it seems.
-// The marks are in order of time, one for each step in which a record was stored.
+// The milestones are in order of time, one for each step in which a record was stored.
 //
 // They end a checkpoint or a snapshot, where a release that does not know them stops reading. Little-endian:
 //
 //	| version (1) | count (4) | count times: clock in nanoseconds (8), readings (8), verdicts (8) |
 //
 // An image without them counts all its records as new.
-type ages []mark
+type ages []milestone
 
 const agesVersion = 1
 
@@ -41,8 +41,8 @@ const agesVersion = 1
 func ageStep(retention time.Duration) time.Duration { return max(retention/200, time.Second) }
 
 // note takes in the feeds' ends after an entry.
-func (a *ages) note(now mark, step time.Duration) {
-	var last mark
+func (a *ages) note(now milestone, step time.Duration) {
+	var last milestone
 	if len(*a) > 0 {
 		last = (*a)[len(*a)-1]
 	}
@@ -67,7 +67,7 @@ func (a ages) storedBy(clock time.Duration) positions {
 	return positions{}
 }
 
-// forget drops the marks that no question about this time or a later one needs.
+// forget drops the milestones that no question about this time or a later one needs.
 func (a *ages) forget(clock time.Duration) { *a = slices.Delete(*a, 0, max(0, a.countBy(clock)-1)) }
 
 type agesHeader struct {
@@ -97,7 +97,7 @@ func (a *ages) read(r io.Reader) error {
 		return fmt.Errorf("%w: the ages of a shard's records have format version %d, and this release reads %d", errors.ErrUnsupported, head.Version, agesVersion)
 	}
 	for range head.Count {
-		var m mark
+		var m milestone
 		if err := binary.Read(r, binary.LittleEndian, &m); err != nil {
 			return err
 		}
@@ -108,7 +108,7 @@ func (a *ages) read(r io.Reader) error {
 
 // noteAges must follow each change of the feeds' ends.
 func (s *Shard) noteAges() {
-	s.ages.note(mark{s.state.Clock(), positions{s.Readings.End(), s.Verdicts.End()}}, ageStep(s.env.Retention))
+	s.ages.note(milestone{s.state.Clock(), positions{s.Readings.End(), s.Verdicts.End()}}, ageStep(s.env.Retention))
 }
 
 // A feed is deleted in whole segments, which a quiet shard might take years to fill. So

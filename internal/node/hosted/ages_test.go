@@ -174,7 +174,7 @@ func TestRecordsExpireWithinAStepOfTheirTime(t *testing.T) {
 			for range rapid.IntRange(0, 2).Draw(t, "records") {
 				storedAt = append(storedAt, now)
 			}
-			a.note(mark{now, positions{Verdicts: uint64(len(storedAt))}}, step)
+			a.note(milestone{now, positions{Verdicts: uint64(len(storedAt))}}, step)
 			a.forget(now - history)
 			var saved bytes.Buffer
 			if a.write(&saved) != nil || a.read(&saved) != nil || len(a) > history/step+3 {

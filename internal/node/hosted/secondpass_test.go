@@ -14,8 +14,8 @@ import (
 func datedAfterHandover(by time.Duration, uncertain bool) error {
 	const came, now = 10*time.Hour + 4*time.Minute, 11*time.Hour + 4*time.Minute
 	known := &past{ageStep: ageStep(24 * time.Hour), now: now, unixMs: now.Milliseconds()}
-	known.ages.note(mark{came - by, positions{Verdicts: 1}}, known.ageStep)
-	known.ages.note(mark{came, positions{Verdicts: 2}}, known.ageStep)
+	known.ages.note(milestone{came - by, positions{Verdicts: 1}}, known.ageStep)
+	known.ages.note(milestone{came, positions{Verdicts: 2}}, known.ageStep)
 	r := record.Report(record.AppendReport(nil, &api.Report{Frame: make([]byte, 30)}, 1, came.Milliseconds()))
 	if uncertain {
 		r.DoubtTime()

@@ -19,7 +19,7 @@ import (
 	"fernmoor.example/reweave/internal/node/roster"
 	"fernmoor.example/reweave/internal/node/supply"
 	"fernmoor.example/reweave/internal/pki"
-	"fernmoor.example/reweave/internal/store/marks"
+	"fernmoor.example/reweave/internal/store/pledges"
 	"fernmoor.example/reweave/internal/store/protofile"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
@@ -89,7 +89,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	s.gate, s.peers = newGate(n.Topology, s.roster), newPeers(cfg.Credential, n.Topology, n.Meet, listener.Addr())
 	n.HangUp = s.hangUp
-	if kept, err := marks.Open(marks.Path(marks.Dir, n.Cluster, id)); err != nil {
+	if kept, err := pledges.Open(pledges.Path(pledges.Dir, n.Cluster, id)); err != nil {
 		s.Logger.Warn("cannot keep marks in memory: after a restart this node will count as on an old disk", "error", err)
 	} else {
 		defer kept.Close()

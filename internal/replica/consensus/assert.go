@@ -41,9 +41,9 @@ func (c *Core) assertDurable(r *reply) {
 	switch {
 	case r.has(flagReject) || r.Term != c.Term:
 	case r.Kind == VoteReply:
-		c.assert(c.Vote == r.to && c.mark.Term == c.Term && c.mark.Vote == r.to, "a vote is given before it is on disk")
+		c.assert(c.Vote == r.to && c.pledge.Term == c.Term && c.pledge.Vote == r.to, "a vote is given before it is on disk")
 	case r.Kind == AppendReply && r.Log.Index > 0: // 0 only tells an earlier leader of this term
 		c.assert(c.trust != quorum.Suspect, "a replica takes entries before it is fenced")
-		c.assert(r.Log.Index <= max(c.mark.Last.Index, c.commit), "an entry is acknowledged before it is on disk")
+		c.assert(r.Log.Index <= max(c.pledge.Last.Index, c.commit), "an entry is acknowledged before it is on disk")
 	}
 }

@@ -53,7 +53,7 @@ func (s *survivor) attends(m *Message) bool {
 		return false
 	}
 	if m.Term > c.Term { // or else that election may be long over
-		c.mark.backed = min(c.mark.backed, m.Log.Index)
+		c.pledge.backed = min(c.pledge.backed, m.Log.Index)
 		if c.gap != nil && m.Log.Before(c.log.last()) {
 			s.giveUpGap(s.forgetLostEntries)
 		}
@@ -64,7 +64,7 @@ func (s *survivor) attends(m *Message) bool {
 // forgetLostEntries lets other entries take their indexes, in the same lineage.
 func (s *survivor) forgetLostEntries() {
 	c := s.core
-	c.mark.backed = min(c.mark.backed, c.log.lastIndex())
+	c.pledge.backed = min(c.pledge.backed, c.log.lastIndex())
 	c.write(c.log.last(), nil)
 	c.restartRaft()
 }

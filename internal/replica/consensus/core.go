@@ -19,7 +19,7 @@
 //     many blank votes as there may be bad disks. More are from former members, which would have known better.
 //     A vote is blank too if its replica has shelved a log that is better than the candidate's.
 //  6. A vote counts as Trusted in 1 if its replica is shown to have forgotten
-//     nothing: by the operator's Vouch, or by its Mark and the roster of another
+//     nothing: by the operator's Vouch, or by its Pledge and the roster of another
 //     voter of that half, who among three would know if it had lived elsewhere since.
 //  7. A life that hears of a later one of its node is Suspect again: see outlived.go.
 //
@@ -95,9 +95,9 @@ type Env interface {
 	SendSnapshot(to NodeID, offer Message)
 	// Save makes a durable checkpoint of the machine as it stands, and then calls Core.Saved.
 	Save()
-	// Keep replaces the replica's Mark with a copy of m before it returns. If it cannot, or m is nil, it destroys it.
-	Keep(m *Mark)
-	// KeepAbsentee keeps a beside the Mark. 0 stands for none.
+	// Keep replaces the replica's Pledge with a copy of m before it returns. If it cannot, or m is nil, it destroys it.
+	Keep(m *Pledge)
+	// KeepAbsentee keeps a beside the Pledge. 0 stands for none.
 	KeepAbsentee(a Absentee)
 	// Grew says that the log took a proposal or a snapshot. That may be long
 	// before the proposal is applied, when an election lies between.
@@ -124,8 +124,8 @@ type Options struct {
 	Spread uint32
 	// TailBytes is how much of the applied log stays in memory.
 	TailBytes int
-	// Mark is what Env.Keep was last given, or nil if that is not known.
-	Mark *Mark
+	// Pledge is what Env.Keep was last given, or nil if that is not known.
+	Pledge *Pledge
 	// Absentee is what Env.KeepAbsentee was last given, if that is known.
 	Absentee Absentee
 	// Loading says that the machine is not ready yet. Until Core.Loaded the replica only votes and stores.
@@ -225,7 +225,7 @@ func New(opts Options, env Env, stored Stored, p Point) *Core {
 	c.startAt(p)
 	c.skipper.resume(p)
 	c.startedBlank, c.skipper.soundTo = c.blank(), c.commit
-	c.recall(opts.Mark)
+	c.recall(opts.Pledge)
 	c.restartRaft()
 	c.promisedAt = c.write(c.log.last(), nil)
 	c.applier.noteBacklog()

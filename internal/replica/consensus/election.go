@@ -240,8 +240,8 @@ func (c *Core) onVoteReply(from NodeID, m *Message) {
 		return
 	}
 	if m.Kind == VoteReply { // between them, the voters know of every election that has mattered
-		c.mark.roster.From, c.mark.roster.Told = max(c.testimony().From, c.ballot.From()), c.Term
-		c.renewMark()
+		c.pledge.roster.From, c.pledge.roster.Told = max(c.testimony().From, c.ballot.From()), c.Term
+		c.renewPledge()
 	}
 	for _, id := range c.ballot.Voters() {
 		c.step(id, m)
@@ -256,7 +256,7 @@ func (c *Core) voteOf(from NodeID, m *Message) quorum.Vote {
 	v := quorum.Vote{Trust: m.Trust, Blank: m.has(flagBlank)}
 	if from != c.opts.ID {
 		theirs := c.rosterOf(from, m)
-		v.Proof = proofOf(m.Commit == 1, m.testimony != nil && m.testimony.byMark)
+		v.Proof = proofOf(m.Commit == 1, m.testimony != nil && m.testimony.byPledge)
 		v.Newborn = m.Kind == VoteReply && c.peer(from).metIn == c.Term
 		v.From, v.NamesAfter = theirs.From, theirs.NamesAfter(c.opts.ID)
 	}
@@ -264,7 +264,7 @@ func (c *Core) voteOf(from NodeID, m *Message) quorum.Vote {
 }
 
 func (c *Core) won() bool {
-	return c.ballot.Won(&c.members.Members, proofOf(c.intact, c.inherited), c.mark.proven) && (!c.ballot.HasBlank() || !c.needsThird())
+	return c.ballot.Won(&c.members.Members, proofOf(c.intact, c.inherited), c.pledge.proven) && (!c.ballot.HasBlank() || !c.needsThird())
 }
 
 // givesWay keeps two replicas that have granted each other a pre-vote from splitting

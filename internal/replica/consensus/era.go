@@ -1,15 +1,15 @@
 package consensus
 
-// eraMark is set in the count of every lineage that this release begins. One
+// eraPledge is set in the count of every lineage that this release begins. One
 // without it may have been in use for months, with its machines none the wiser.
 // To tell them now would stop the replicas that are not yet upgraded.
-const eraMark = 1 << 10
+const eraPledge = 1 << 10
 
 // Era returns how many Forces led to a lineage, and its 20 random bits. Both are
 // 0 if there was none, or if the last was by a release that had no eras.
 func Era(lineage uint64) (era, salt uint64) {
-	if count := lineage >> lineageSalt; count&eraMark != 0 {
-		return count &^ eraMark, lineage & (1<<lineageSalt - 1)
+	if count := lineage >> lineageSalt; count&eraPledge != 0 {
+		return count &^ eraPledge, lineage & (1<<lineageSalt - 1)
 	}
 	return 0, 0
 }
@@ -18,7 +18,7 @@ func Era(lineage uint64) (era, salt uint64) {
 const Salts = 1 << lineageSalt
 
 func firstTerm(era, salt uint64) uint64 {
-	return ((era|eraMark)<<lineageSalt|salt%(1<<lineageSalt))<<lineageShift + 1
+	return ((era|eraPledge)<<lineageSalt|salt%(1<<lineageSalt))<<lineageShift + 1
 }
 
 // Seed is Genesis for a group whose machine does not start empty: the point of its

@@ -38,7 +38,7 @@ type peer struct {
 	led, lends   bool
 	// echoed is when it last answered one.
 	echoed ticks
-	// doubts says that its last roster does not reach back to this replica's mark.
+	// doubts says that its last roster does not reach back to this replica's pledge.
 	doubts bool
 
 	// candidacy is the end of the log with which it last asked for a vote.
@@ -121,9 +121,9 @@ func (c *Core) onLeaderMessage(from NodeID, m *Message) {
 	switch m.Kind {
 	case Heartbeat:
 		c.leaderCommit, c.disk.spared = m.Hint, m.has(flagSpared)
-		c.mark.backed = max(c.mark.backed, m.Log.Index)
+		c.pledge.backed = max(c.pledge.backed, m.Log.Index)
 		c.reserve.hearOfThird(from, m)
-		if c.mark.roster.Told < m.Term && c.leader == from {
+		if c.pledge.roster.Told < m.Term && c.leader == from {
 			c.hello(from, 0) // the answer has its roster
 		}
 		if c.receiving || c.mayBeOutlived(m.Term) {

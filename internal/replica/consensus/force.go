@@ -8,7 +8,7 @@ import (
 	"fernmoor.example/reweave/internal/cluster/quorum"
 )
 
-// A term's high half is its lineage: 12 bits for eraMark and a count of the Forces, and 20
+// A term's high half is its lineage: 12 bits for eraPledge and a count of the Forces, and 20
 // random ones that keep apart two made on either side of a partition.
 const (
 	lineageShift = 32
@@ -163,7 +163,7 @@ func (c *Core) Saved(p Point) {
 func (s *survivor) beginLineage() {
 	c := s.core
 	last := c.log.last()
-	count := Lineage(c.Term) >> lineageSalt &^ eraMark
+	count := Lineage(c.Term) >> lineageSalt &^ eraPledge
 	if c.opts.TakenEra != nil {
 		count = max(count, c.opts.TakenEra(last.Index == 0))
 	}
@@ -177,7 +177,7 @@ func (s *survivor) beginLineage() {
 		entries = append(entries, newEntry(id, pb.EntryNormal, data))
 	}
 	c.Promises, c.commit, s.forced = Promises{Term: term}, id.Index, true
-	c.mark.roster, c.mark.backed = quorum.Roster{From: term, Told: term}, 0
+	c.pledge.roster, c.pledge.backed = quorum.Roster{From: term, Told: term}, 0
 	c.write(kept, entries)
 	c.restartRaft()
 }

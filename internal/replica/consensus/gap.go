@@ -48,7 +48,7 @@ func (c *Core) MaySkip(on bool) { c.skipper.maySkip = on }
 // Damaged says whether the machine's side files lack something that it has yet to fetch.
 func (c *Core) Damaged(on bool) {
 	if c.skipper.damaged = on; !on && !c.applier.loading {
-		c.skipper.soundTo = c.mark.backed
+		c.skipper.soundTo = c.pledge.backed
 	}
 }
 
@@ -84,7 +84,7 @@ func (s *skipper) wholeTo(id NodeID) uint64 {
 	} else if c.gap != nil {
 		return 0
 	}
-	return c.mark.Last.Index
+	return c.pledge.Last.Index
 }
 
 // noteWhole takes in a follower's reply in this leader's term.
@@ -115,19 +115,19 @@ func (s *skipper) describeGap(m *Message) {
 	}
 }
 
-// backed returns the last entry that is known to be backed. The mark keeps it, for a restart beside an absent node.
+// backed returns the last entry that is known to be backed. The pledge keeps it, for a restart beside an absent node.
 func (s *skipper) backed() uint64 {
 	c := s.core
 	if c.role != raft.StateLeader || c.voucher.narrow != nil {
-		return c.mark.backed
+		return c.pledge.backed
 	}
 	for _, id := range c.members.All {
 		index := min(s.wholeTo(id), c.applied.Index)
-		if index > c.mark.backed && c.members.Majority(func(id NodeID) bool { return s.wholeTo(id) >= index }) {
-			c.mark.backed = index
+		if index > c.pledge.backed && c.members.Majority(func(id NodeID) bool { return s.wholeTo(id) >= index }) {
+			c.pledge.backed = index
 		}
 	}
-	return c.mark.backed
+	return c.pledge.backed
 }
 
 // Backed returns the last entry that a checkpoint may pass. A group's first entry is the same on every member from the start.

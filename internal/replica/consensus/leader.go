@@ -96,7 +96,7 @@ func (c *Core) onFollowerReply(from NodeID, m *Message) {
 func (c *Core) maybeLead() {
 	alone := len(c.members.Voters) == 1 && len(c.placement().Nodes) > 1
 	if c.role == raft.StateLeader && c.applied.Term == c.Term && c.members.Votes(c.opts.ID) && !alone && c.voucher.narrow == nil && c.gap == nil && !c.leading {
-		c.assert(c.fencedAt != 0 && c.mark.roster.Told >= c.Term, "a leader is not fenced, or has no roster")
+		c.assert(c.fencedAt != 0 && c.pledge.roster.Told >= c.Term, "a leader is not fenced, or has no roster")
 		c.leading, c.review = true, true
 		c.env.Lead()
 	}
@@ -222,7 +222,7 @@ func (c *Core) SnapshotSent(to NodeID, ok bool) {
 func (c *Core) Retains() (at Position, ok bool) {
 	l := &c.log
 	oldest := l.lastIndex()
-	for _, index := range []uint64{c.mark.backed, c.skipper.soundTo} {
+	for _, index := range []uint64{c.pledge.backed, c.skipper.soundTo} {
 		if c.skipper.maySkip && index >= l.base.Index { // a follower may have to lead at any moment
 			oldest = min(oldest, index)
 		}

@@ -48,7 +48,7 @@ func (c *Core) acquaintances() []NodeID {
 	return quorum.Union([]NodeID{c.opts.ID}, c.members.All, c.placed.Nodes)[1:]
 }
 
-// decreeType marks an entry that sets the membership outright: a group's first,
+// decreeType is for an entry that sets the membership outright: a group's first,
 // and that of a Force or a Vouch. Raft's old form of change is otherwise unused.
 const decreeType = pb.EntryConfChange
 

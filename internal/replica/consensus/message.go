@@ -42,7 +42,7 @@ var raftTypes = [kinds]pb.MessageType{
 	Vote: pb.MsgVote, VoteReply: pb.MsgVoteResp, TimeoutNow: pb.MsgTimeoutNow,
 }
 
-// testifies says whether messages of this kind speak of marks.
+// testifies says whether messages of this kind speak of pledges.
 func (k Kind) testifies() bool { return k == Hello || PreVote <= k && k <= VoteReply }
 
 // Flags qualify a Message or describe its sender.
@@ -101,11 +101,11 @@ type Message struct {
 	testimony *testimony
 }
 
-// testimony is what a replica says of marks. Its encoded form is the format version and the fields.
+// testimony is what a replica says of pledges. Its encoded form is the format version and the fields.
 type testimony struct {
 	quorum.Roster
-	// byMark says that only its mark shows the sender to be intact.
-	byMark bool
+	// byPledge says that only its pledge shows the sender to be intact.
+	byPledge bool
 }
 
 // AppendTo appends the wire form of m to b.
@@ -113,7 +113,7 @@ func (m *Message) AppendTo(b []byte) []byte {
 	b = appendNumbers(b, formatVersion, uint64(m.Kind), uint64(m.Flags), uint64(m.Trust), m.Boot, m.Echo,
 		m.Term, m.Log.Term, m.Log.Index, m.Commit, m.Hint, m.Config.Term, m.Config.Index)
 	if t := m.testimony; t != nil {
-		data := appendNumbers(appendRoster([]byte{formatVersion}, &t.Roster), bit(t.byMark))
+		data := appendNumbers(appendRoster([]byte{formatVersion}, &t.Roster), bit(t.byPledge))
 		return appendEntries(b, []*pb.Entry{{Data: data}})
 	}
 	return appendEntries(b, m.Entries)

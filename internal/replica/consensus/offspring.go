@@ -17,8 +17,8 @@ type Birth struct {
 	first bool
 	// vouched says that an operator has vouched for its disk.
 	vouched bool
-	// Mark, if set, is for a child that has never been started on this machine.
-	Mark *Mark
+	// Pledge, if set, is for a child that has never been started on this machine.
+	Pledge *Pledge
 }
 
 // Beget returns the birth of a group that the entry being applied begins. It is for Env.Apply.
@@ -30,16 +30,16 @@ func (c *Core) Beget(era, salt uint64) Birth {
 	if era > 0 {
 		id.Term = max(id.Term, firstTerm(era, salt))
 	}
-	return Birth{Point{Applied: id, members: newMembership(id, c.Point().members.conf)}, c.witnessed(), c.voucher.vouchEnds != 0, c.birthMark(id)}
+	return Birth{Point{Applied: id, members: newMembership(id, c.Point().members.conf)}, c.witnessed(), c.voucher.vouchEnds != 0, c.birthPledge(id)}
 }
 
-// birthMark returns the mark of a child that has promised nothing. The child's rosters name any life that it has had elsewhere,
-// but for one that was its first. So there is a mark only if the life that followed the entry's leader ran on this machine.
-func (c *Core) birthMark(id EntryID) *Mark {
+// birthPledge returns the pledge of a child that has promised nothing. The child's rosters name any life that it has had elsewhere,
+// but for one that was its first. So there is a pledge only if the life that followed the entry's leader ran on this machine.
+func (c *Core) birthPledge(id EntryID) *Pledge {
 	if !c.witnessed() && c.recalled != c.Point().Applied.Term {
 		return nil
 	}
-	return &Mark{Promises: Promises{Term: id.Term}, Last: id, proven: id.Term, lives: [markedLives]quorum.Life{lifeOf(c.boot)}, roster: unwitting(id.Term)}
+	return &Pledge{Promises: Promises{Term: id.Term}, Last: id, proven: id.Term, lives: [pledgedLives]quorum.Life{lifeOf(c.boot)}, roster: unwitting(id.Term)}
 }
 
 // witnessed says whether the last applied entry was made after this replica started.
@@ -64,7 +64,7 @@ func (s *Stored) LacksBirth() bool { return !s.Dropped && s.log.base.Index == 1 
 func (c *Core) Born(b Birth) {
 	if b.first {
 		c.trust, c.fencedAt = quorum.Trusted, b.Point.Applied.Term
-		c.markIntact()
+		c.pledgeIntact()
 	} else if b.vouched {
 		c.Vouch()
 	}
@@ -74,16 +74,16 @@ func (c *Core) Born(b Birth) {
 // member that has fallen behind, and must not count as blank beside one that has lost its disk.
 func MissedBirth() Stored { return Stored{Promises: Promises{Floor: EntryID{1, 1}}} }
 
-// MissedMark returns the mark of such a replica, or nil unless no life of this one can have been the first in the child. It is for
+// MissedPledge returns the pledge of such a replica, or nil unless no life of this one can have been the first in the child. It is for
 // the moment before a snapshot takes the machine past the entry, after which no life can be. A machine that has reached some life's
 // term without the entry shows that the entry came after that life's start. In a later lineage, the child starts again as overruled.
-func (c *Core) MissedMark() *Mark {
-	sinceMark := c.confirmed && c.recalled != 0 && c.Point().Applied.Term >= c.recalled
-	if !c.witnessed() && !sinceMark || Lineage(c.Term) != 0 {
+func (c *Core) MissedPledge() *Pledge {
+	sincePledge := c.confirmed && c.recalled != 0 && c.Point().Applied.Term >= c.recalled
+	if !c.witnessed() && !sincePledge || Lineage(c.Term) != 0 {
 		return nil
 	}
 	missed := MissedBirth()
-	return &Mark{Promises: missed.Promises, proven: missed.Floor.Term, lives: [markedLives]quorum.Life{lifeOf(c.boot)}, roster: unwitting(missed.Floor.Term)}
+	return &Pledge{Promises: missed.Promises, proven: missed.Floor.Term, lives: [pledgedLives]quorum.Life{lifeOf(c.boot)}, roster: unwitting(missed.Floor.Term)}
 }
 
 // Announce tells the followers what is committed, ahead of an entry that takes long to apply. It is for

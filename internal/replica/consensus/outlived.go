@@ -15,7 +15,7 @@ import (
 func (c *Core) judgeLife(r *quorum.Roster) {
 	for _, a := range r.Admissions() {
 		if c.trust != quorum.Suspect && c.outlivedBy(a) {
-			c.startOver(c.mark.Last.Term < a.Term)
+			c.startOver(c.pledge.Last.Term < a.Term)
 		}
 	}
 }
@@ -25,12 +25,12 @@ func (c *Core) outlivedBy(a quorum.Admission) bool {
 		return false
 	}
 	if a.Life == quorum.Unnamed { // this life may be among those, up to the term that it has reached
-		return a.Term > c.mark.proven
+		return a.Term > c.pledge.proven
 	}
-	return a.Life != lifeOf(c.boot) && !slices.Contains(c.mark.lives[:], a.Life)
+	return a.Life != lifeOf(c.boot) && !slices.Contains(c.pledge.lives[:], a.Life)
 }
 
-// startOver is a restart with no mark, and so is safe even if a candidate only named a life that had ended.
+// startOver is a restart with no pledge, and so is safe even if a candidate only named a life that had ended.
 func (c *Core) startOver(lost bool) {
 	if c.role == raft.StateLeader {
 		c.explain(outlived)
@@ -47,5 +47,5 @@ func (c *Core) newBoot() uint64 { return c.rand.Uint64()<<32 | uint64(c.opts.Pro
 
 // mayBeOutlived says whether a term's leader may be counting on entries that only another life has stored.
 func (c *Core) mayBeOutlived(term uint64) bool {
-	return c.fencedAt < term && c.mark.roster.Told < term && c.log.last().Term < term
+	return c.fencedAt < term && c.pledge.roster.Told < term && c.log.last().Term < term
 }

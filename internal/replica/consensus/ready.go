@@ -258,7 +258,7 @@ func (c *Core) Durable(end Position) {
 		c.unsyncedBytes -= c.unsynced[n].bytes
 		if c.trust == quorum.Fenced && c.unsynced[n].last.Term >= c.fencedAt {
 			c.trust = quorum.Trusted
-			c.markIntact()
+			c.pledgeIntact()
 		}
 	}
 	c.keep(&c.unsynced[n-1])

@@ -40,7 +40,7 @@ type Record struct {
 	// Commit travels with the entries, so that a log which holds a membership
 	// change always knows that the one before it was committed.
 	Commit uint64
-	// Dropped marks a tombstone.
+	// Dropped is set in a tombstone.
 	Dropped bool
 	// The log now ends with Prev and then Entries.
 	Prev    EntryID

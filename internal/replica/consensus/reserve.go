@@ -12,7 +12,7 @@ import (
 
 // Demoting a voter lets the other two restart on any disk, but then neither can be lost until
 // it is back. So one that does not follow keeps its vote for as long as it could still be half
-// of a majority: while it is in reserve, and then while it could return with its mark.
+// of a majority: while it is in reserve, and then while it could return with its pledge.
 
 // inTouchFor outlasts one lost greeting.
 const inTouchFor = 5 * second / 2

@@ -6,17 +6,17 @@ import (
 	"fernmoor.example/reweave/internal/cluster/quorum"
 )
 
-// A Mark shows only that a disk is as one machine last saw it. The replica may have
-// lived on another machine since, and then its mark is as old as the disk.
+// A Pledge shows only that a disk is as one machine last saw it. The replica may have
+// lived on another machine since, and then its pledge is as old as the disk.
 //
-// Such a life starts with no mark that counts. So it takes entries only in a term whose
+// Such a life starts with no pledge that counts. So it takes entries only in a term whose
 // election every other voter took part in, and whose candidate named it. The names make up
 // the roster, which every Hello and every message of an election carries. Whoever could
 // later vote beside the old disk has therefore heard of the newer life, or knows that it
 // may have missed one.
 //
-// The roster is kept in the Mark, not on the disk, and before any vote or entry that it covers is written.
-// A replica with no mark is no witness until it is Trusted, and by then its leader has told it everything.
+// The roster is kept in the Pledge, not on the disk, and before any vote or entry that it covers is written.
+// A replica with no pledge is no witness until it is Trusted, and by then its leader has told it everything.
 
 func lifeOf(boot uint64) quorum.Life { return quorum.Life(boot) | 1 }
 
@@ -46,7 +46,7 @@ func (d *decoder) roster() (r quorum.Roster) {
 
 // testimony is the roster that this replica can answer for. Entries may come before their leader's roster.
 func (c *Core) testimony() quorum.Roster {
-	r := c.mark.roster
+	r := c.pledge.roster
 	if last := c.log.last().Term; last > r.Told {
 		r.From = max(r.From, last)
 	}
@@ -56,17 +56,17 @@ func (c *Core) testimony() quorum.Roster {
 // admitLives begins this replica's campaign. It will let exactly these lives follow, and names them before any vote.
 func (c *Core) admitLives() {
 	if c.trust == quorum.Suspect {
-		c.mark.roster.Add(quorum.Admission{Node: c.opts.ID, Life: lifeOf(c.boot), Term: c.Term})
+		c.pledge.roster.Add(quorum.Admission{Node: c.opts.ID, Life: lifeOf(c.boot), Term: c.Term})
 	}
 	for _, id := range c.known() {
 		p := c.peers[id]
 		p.fence = 0
 		if p.trust == quorum.Suspect && !p.gone && c.now-p.heard < patientFor {
 			p.fence = p.boot
-			c.mark.roster.Add(quorum.Admission{Node: id, Life: lifeOf(p.boot), Term: c.Term})
+			c.pledge.roster.Add(quorum.Admission{Node: id, Life: lifeOf(p.boot), Term: c.Term})
 		}
 	}
-	c.renewMark()
+	c.renewPledge()
 }
 
 // announceRoster tells the members what their new leader knows, ahead of its first entry.
@@ -78,18 +78,18 @@ func (c *Core) announceRoster() {
 	}
 }
 
-// witness takes in the roster of a message of this replica's lineage, and judges the mark by it.
+// witness takes in the roster of a message of this replica's lineage, and judges the pledge by it.
 func (c *Core) witness(from NodeID, m *Message) {
-	before := c.mark.roster
+	before := c.pledge.roster
 	theirs := c.rosterOf(from, m)
-	c.mark.roster.Join(theirs)
-	c.peer(from).doubts = theirs.NamesAfter(c.opts.ID) > c.mark.proven
+	c.pledge.roster.Join(theirs)
+	c.peer(from).doubts = theirs.NamesAfter(c.opts.ID) > c.pledge.proven
 	if c.inherited {
-		c.judgeMark(theirs)
+		c.judgePledge(theirs)
 	}
 	c.judgeLife(theirs)
-	if c.mark.roster != before {
-		c.renewMark()
+	if c.pledge.roster != before {
+		c.renewPledge()
 	}
 }
 
@@ -103,7 +103,7 @@ func (c *Core) rosterOf(from NodeID, m *Message) *quorum.Roster {
 	case m.Kind == Hello || m.has(flagReject):
 		return new(unwitting(m.Term))
 	case m.Kind == Vote:
-		c.mark.roster.From = max(c.mark.roster.From, m.Term)
+		c.pledge.roster.From = max(c.pledge.roster.From, m.Term)
 	}
 	return new(unwitting(m.Term - 1)) // m.Term is that of the election at hand
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // An operator may know what no replica can: that its disk was not restored. It is
-// then intact, as by a mark.
+// then intact, as by a pledge.
 //
 // The missing node may be one of only two voters. The survivors then widen the
 // electorate to all three members, in memory. Every quorum of the real membership,
@@ -31,9 +31,9 @@ type voucher struct {
 // nothing if the group has a leader, or the replica knows better.
 func (c *Core) Vouch() {
 	if c.leader == 0 && !c.halted && c.voucher.credible() {
-		c.markIntact()
+		c.pledgeIntact()
 		c.voucher.vouchEnds = c.now + vouchLasts
-		c.write(c.log.last(), nil) // which renews the mark
+		c.write(c.log.last(), nil) // which renews the pledge
 		c.helloAll()
 	}
 }

@@ -34,7 +34,7 @@ func TestAnAcceptedLossJoinsTwoDamagedSurvivors(t *testing.T) {
 		"the best log's disk stalls": func(w *world, _, ahead *node) { ahead.stalledUntil = w.now + time.Minute },
 		"a disk is known to be old": func(w *world, behind, _ *node) {
 			behind.exit()
-			behind.mark = new(consensus.Mark).AppendTo(nil)
+			behind.pledge = new(consensus.Pledge).AppendTo(nil)
 			behind.start()
 			w.wait(time.Second)
 		},
@@ -51,7 +51,7 @@ func TestAnAcceptedLossJoinsTwoDamagedSurvivors(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+			scenarioWith(t, timing.PledgesLast, toys, func(w *world) {
 				behind, ahead := w.loseAllButTwoDamaged()
 				before, owed := w.counts, ahead.status().LastIndex
 				hinder(w, behind, ahead)
@@ -66,7 +66,7 @@ func TestAnAcceptedLossJoinsTwoDamagedSurvivors(t *testing.T) {
 
 // It cannot fetch the log, but may have the older readings that the other lacks.
 func TestADamagedSurvivorKeepsASoundOneThatIsFarBehind(t *testing.T) {
-	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+	scenarioWith(t, timing.PledgesLast, toys, func(w *world) {
 		sound, damaged := w.loseOneOfTwoWithHoles(false)
 		w.givesUp = true
 		w.forceAndKeep(sound, damaged, time.Minute)
@@ -91,7 +91,7 @@ func TestADamagedSurvivorKeepsOneWithAGap(t *testing.T) {
 
 // The whole survivor's disk is old, so nobody has the entries in the gap. Either may have applied more.
 func TestDamagedSurvivorsGiveUpOnlyWhatFollowsAGapThatNobodyCanFill(t *testing.T) {
-	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+	scenarioWith(t, timing.PledgesLast, toys, func(w *world) {
 		a, b, c := w.leaveGapAfterCheckpoints()
 		b.crash()
 		b.spoil("old", b.backups[len(b.backups)>>(1+w.IntN(6))])

@@ -51,7 +51,7 @@ func TestDeafVoterIsDemoted(t *testing.T) {
 func TestGoingOnWithADemotedNodeLosesWrites(t *testing.T) {
 	for seed := range uint64(10) {
 		w := newWorld(seed, newToy)
-		w.keepVote = timing.MarksLast
+		w.keepVote = timing.PledgesLast
 		err := w.play(3, trio, func() {
 			w.settle()
 			a, b, c := w.cast()
@@ -93,7 +93,7 @@ func (w *world) loseOneAndThenAnother(away time.Duration) (a, c *node) {
 }
 
 func TestMajorityServesAfterALongAbsence(t *testing.T) {
-	scenarioWith(t, timing.MarksLast, realShards, func(w *world) {
+	scenarioWith(t, timing.PledgesLast, realShards, func(w *world) {
 		w.loseOneAndThenAnother(timing.Demote + 2*time.Second + w.spell(time.Minute))
 		w.wait(100 * ms)
 		w.awaitAck(restartLimit)

@@ -54,7 +54,7 @@ func (w *world) requireService() {
 
 func gapScenario(t *testing.T, script func(w *world)) {
 	t.Helper()
-	scenarioWith(t, timing.MarksLast, realShards, script)
+	scenarioWith(t, timing.PledgesLast, realShards, script)
 }
 
 func TestReturningNodeSkipsWhatItMissed(t *testing.T) {
@@ -190,7 +190,7 @@ func TestWholeVoterStaysUntilItsSuccessorIsPastAGap(t *testing.T) {
 func TestForceOnAReplicaWithAGap(t *testing.T) {
 	forSeeds(t, *seeds/30, func(seed uint64) (*world, error) {
 		w := newWorld(seed, realShards())
-		w.forced, w.keepVote = true, timing.MarksLast
+		w.forced, w.keepVote = true, timing.PledgesLast
 		return w, w.play(3, trio, func() {
 			w.settle()
 			w.wait(time.Second)

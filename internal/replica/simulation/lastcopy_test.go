@@ -58,7 +58,7 @@ func (w *world) returnToADamagedLeader(needed bool, restarts int) (known, stored
 }
 
 func TestALogIsAppliedBeforeItIsGivenUp(t *testing.T) {
-	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+	scenarioWith(t, timing.PledgesLast, toys, func(w *world) {
 		if known, _, applied := w.returnToADamagedLeader(w.chance(0.5), 0); applied < known {
 			w.fail("lost: the entries from %d to %d", applied, known)
 		}
@@ -67,7 +67,7 @@ func TestALogIsAppliedBeforeItIsGivenUp(t *testing.T) {
 
 // It has not heard that its last entries were committed, and those that know may have restarted since, more than once.
 func TestALogIsAppliedToItsVeryEnd(t *testing.T) {
-	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+	scenarioWith(t, timing.PledgesLast, toys, func(w *world) {
 		if _, stored, applied := w.returnToADamagedLeader(w.chance(0.5), w.IntN(3)); applied < stored {
 			w.fail("lost: the entries after %d, up to %d", applied, stored)
 		}
@@ -76,7 +76,7 @@ func TestALogIsAppliedToItsVeryEnd(t *testing.T) {
 
 // The world checks that all replicas apply the same entries.
 func TestOverruledEntriesAreNotAppliedBeforeASnapshot(t *testing.T) {
-	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+	scenarioWith(t, timing.PledgesLast, toys, func(w *world) {
 		old := w.overruleLeader()
 		stored := old.status().LastIndex
 		old.kill()
@@ -124,7 +124,7 @@ func (w *world) returnsBySnapshot(n *node) bool {
 }
 
 func TestEntriesAfterAGapAreKeptForASoundReplica(t *testing.T) {
-	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+	scenarioWith(t, timing.PledgesLast, toys, func(w *world) {
 		if b := w.fillGapWithHoles(true); w.returnsBySnapshot(b) {
 			w.fail("lost: node %d got a snapshot", b.id)
 		}
@@ -139,7 +139,7 @@ func TestASoundReplicaSkipsNoEntriesThatARestartedLeaderKept(t *testing.T) {
 }
 
 func returnToKeptEntries(t *testing.T, restart bool) {
-	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+	scenarioWith(t, timing.PledgesLast, toys, func(w *world) {
 		sound := w.fillGapWithHoles(true)
 		damaged := slices.DeleteFunc(slices.Clone(w.nodes[:3]), func(n *node) bool { return n == sound })
 		before, missed := w.counts, w.leader().status().Commit
@@ -164,7 +164,7 @@ func returnToKeptEntries(t *testing.T, restart bool) {
 
 // The nodes keep nothing for the one that is away, and may restart. It must still be able to apply what only one of them has.
 func TestEntriesAfterAGapOutlastTheLog(t *testing.T) {
-	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+	scenarioWith(t, timing.PledgesLast, toys, func(w *world) {
 		a, b, c := w.leaveGap()
 		for _, n := range []*node{a, c}[:w.IntN(3)] {
 			n.kill()
@@ -270,7 +270,7 @@ func (w *world) forceEither(a, b *node, within time.Duration) *node {
 
 // The other is rebuilt from the one that goes on, and would get its holes.
 func TestAnAcceptedLossGoesOnFromTheSoundSurvivor(t *testing.T) {
-	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+	scenarioWith(t, timing.PledgesLast, toys, func(w *world) {
 		sound, damaged := w.loseOneOfTwoWithHoles(true)
 		w.weather = weather{latency: ms + w.upTo(40*ms), lost: 0.05, repeated: 0.2}
 		if w.forceEither(sound, damaged, verdictLimit) != sound {
@@ -284,7 +284,7 @@ func TestAnAcceptedLossGoesOnFromTheSoundSurvivor(t *testing.T) {
 
 // The world checks that no acknowledged entry is lost.
 func TestAnAcceptedLossKeepsADamagedLogThatCannotBeFetched(t *testing.T) {
-	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+	scenarioWith(t, timing.PledgesLast, toys, func(w *world) {
 		sound, damaged := w.loseOneOfTwoWithHoles(w.chance(0.5))
 		w.intercept = func(from, to id, m consensus.Message) bool { // as if it could not be read
 			if m.Kind != consensus.FetchReply || len(m.Entries) == 0 {
@@ -303,7 +303,7 @@ func TestAnAcceptedLossKeepsADamagedLogThatCannotBeFetched(t *testing.T) {
 
 // Many groups share the link, so each reply holds up the next for seconds, even one that is only a copy.
 func TestAnAcceptedLossOutlastsASlowLink(t *testing.T) {
-	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+	scenarioWith(t, timing.PledgesLast, toys, func(w *world) {
 		const replies = 5
 		a, b, c := w.leaveGap()
 		w.cutPowerAndLose(a)

@@ -8,14 +8,14 @@ import (
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
 
-// A node may run on several machines in turn. Each stays up, and keeps the mark and the disk that the node left there.
+// A node may run on several machines in turn. Each stays up, and keeps the pledge and the disk that the node left there.
 
 var depth = flag.Int("depth", 3, "steps in each run of TestEverySequenceOfMoves")
 
 // abode is a machine that a node has left.
 type abode struct {
-	mark []byte
-	disk disk
+	pledge []byte
+	disk   disk
 }
 
 // move ends the node's process, and takes it to another of its machines. The disk goes with it,
@@ -25,7 +25,7 @@ func (n *node) move(to int, leaveDisk bool) {
 	n.note("move node %d to another machine", n.id)
 	n.counts.moves++
 	there := n.abodes[to]
-	n.abodes[to], n.mark = abode{n.mark, n.disk}, there.mark
+	n.abodes[to], n.pledge = abode{n.pledge, n.disk}, there.pledge
 	if leaveDisk {
 		n.spoil("left on this machine", there.disk)
 	}
@@ -34,13 +34,13 @@ func (n *node) move(to int, leaveDisk bool) {
 // wander is a move to any machine, on its old disk where the protocol's assumption allows that.
 func (w *world) wander(n *node) {
 	to := w.IntN(len(n.abodes))
-	n.move(to, n.abodes[to].mark != nil && w.mayLoseData(n) && w.chance(0.6))
+	n.move(to, n.abodes[to].pledge != nil && w.mayLoseData(n) && w.chance(0.6))
 	w.after(w.spell(time.Second), n.start)
 }
 
 // Only b's disk is ever bad, and no machine's memory is restored: b's first machine merely stays up.
-// This is TestWitnessDisprovesAnOldMark, but that c has not heard b's second life itself, or has forgotten it.
-func TestMarkLeftOnAnotherMachineDoesNotCount(t *testing.T) {
+// This is TestWitnessDisprovesAnOldPledge, but that c has not heard b's second life itself, or has forgotten it.
+func TestPledgeLeftOnAnotherMachineDoesNotCount(t *testing.T) {
 	for name, secondLife := range map[string]func(w *world, b, c *node){
 		"the witness never hears it": func(w *world, b, c *node) {
 			w.cut[b.id][c.id], w.cut[c.id][b.id] = true, true
@@ -119,7 +119,7 @@ func TestMarkLeftOnAnotherMachineDoesNotCount(t *testing.T) {
 	}
 }
 
-// A mark that a move has outdated counts for nothing, but a disk that came along is still whole.
+// A pledge that a move has outdated counts for nothing, but a disk that came along is still whole.
 func TestNodeThatMovesBackWithItsDiskCanBeVouchedFor(t *testing.T) {
 	scenario(t, func(w *world) {
 		a, b, _ := w.cast()
@@ -136,7 +136,7 @@ func TestNodeThatMovesBackWithItsDiskCanBeVouchedFor(t *testing.T) {
 	})
 }
 
-// While a cluster is upgraded, a mark counts beside a witness with no roster if no election has passed it by.
+// While a cluster is upgraded, a pledge counts beside a witness with no roster if no election has passed it by.
 func TestRestartBesideAnEarlierRelease(t *testing.T) {
 	scenario(t, func(w *world) {
 		absent, restarted, witness := w.cast()

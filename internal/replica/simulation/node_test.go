@@ -40,12 +40,12 @@ type node struct {
 	bad bool
 	// process names its latest, on whichever machine.
 	process uint32
-	// mark and absentee are in the machine's memory.
-	mark     []byte
+	// pledge and absentee are in the machine's memory.
+	pledge   []byte
 	absentee consensus.Absentee
 	// abodes are its other machines.
 	abodes [2]abode
-	// earlierRelease strips the rosters from all that it sends. It still judges its own mark by those that it hears.
+	// earlierRelease strips the rosters from all that it sends. It still judges its own pledge by those that it hears.
 	earlierRelease bool
 	// highestTerm is the highest that it ever wrote, whatever it remembers.
 	highestTerm uint64
@@ -144,8 +144,8 @@ func (n *node) begin(stored consensus.Stored) {
 	opts := consensus.Options{ID: n.id, Seed: n.Uint64(), Process: n.process, Spread: uint32(len(n.nodes)), TailBytes: 1 << 10, KeepVote: n.keepVote, Loading: l.unloaded != nil}
 	opts.GivesUp, opts.Fork = func() bool { return n.givesUp }, n.fork
 	opts.Absentee, opts.TakenEra = n.absentee, func(bool) uint64 { return n.takenEra }
-	if n.mark != nil {
-		opts.Mark = new(must(consensus.ParseMark(n.mark)))
+	if n.pledge != nil {
+		opts.Pledge = new(must(consensus.ParsePledge(n.pledge)))
 	}
 	l.core = consensus.New(opts, l, stored, p)
 	l.core.Place(n.placement(), n.preferred)
@@ -155,7 +155,7 @@ func (n *node) begin(stored consensus.Stored) {
 // crash is a loss of power, which takes the machine's memory too.
 func (n *node) crash() {
 	n.exit()
-	n.mark, n.absentee = nil, 0
+	n.pledge, n.absentee = nil, 0
 }
 
 // exit ends the process. Only a prefix of what was not synced survives.
@@ -293,11 +293,11 @@ func (l *life) Zone(node id) string { return l.zones[node] }
 
 func (l *life) Backlogged() bool { return l.backlogged }
 
-func (l *life) Keep(m *consensus.Mark) {
+func (l *life) Keep(m *consensus.Pledge) {
 	if m == nil {
-		l.mark = nil
-	} else if l.bug != markNeverRenewed || l.mark == nil {
-		l.mark = m.AppendTo(nil)
+		l.pledge = nil
+	} else if l.bug != pledgeNeverRenewed || l.pledge == nil {
+		l.pledge = m.AppendTo(nil)
 	}
 }
 

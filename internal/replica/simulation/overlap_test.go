@@ -15,7 +15,7 @@ import (
 func reusedOffset(members []id, stage func(*world) (survivors []*node)) error {
 	w := newForkingWorld(1)
 	if len(members) == quorum.MaxSize {
-		w.size, w.keepVote = quorum.MaxSize, timing.MarksLast
+		w.size, w.keepVote = quorum.MaxSize, timing.PledgesLast
 	}
 	return w.play(len(members), members, func() {
 		w.settle()

@@ -32,7 +32,7 @@ func randomRun(seed uint64, newMachine func(*world) machine, bug plantedBug) (*w
 	return w, w.play(3+int(seed%3), []id{1, 2, 3}, func() { w.storm(20 * time.Second) })
 }
 
-// markedRun adds the rare overlap in which only a mark stands between an old disk and a lost write:
+// markedRun adds the rare overlap in which only a pledge stands between an old disk and a lost write:
 // one replica is behind, the leader fails, and the third gets an old disk while its machine stays up.
 func markedRun(seed uint64, newMachine func(*world) machine, bug plantedBug) (*world, error) {
 	w := newWorld(seed, newMachine)
@@ -151,7 +151,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}{
 		"acknowledgement before fsync":  {randomRun, newToy, ackBeforeFsync, "lost:"},
 		"vote before catching up":       {randomRun, newToy, voteBeforeCatchingUp, "lost:"},
-		"a mark that is never renewed":  {markedRun, newToy, markNeverRenewed, "lost:"},
+		"a mark that is never renewed":  {markedRun, newToy, pledgeNeverRenewed, "lost:"},
 		"rosters that name nobody":      {movedRun, newToy, rostersNameNobody, "lost:"},
 		"a gap that is not told":        {gappedRun, newToy, gapUntold, "stuck:"},
 		"a skip past what is backed":    {gappedRun, newToy, skipTooFar, "stuck:"},

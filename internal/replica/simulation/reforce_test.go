@@ -9,7 +9,7 @@ import (
 )
 
 func TestASoundSurvivorThatRestartsDuringItsFetchStillGoesOn(t *testing.T) {
-	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+	scenarioWith(t, timing.PledgesLast, toys, func(w *world) {
 		sound, damaged := w.loseOneOfTwoWithHoles(true)
 		w.intercept = func(_, _ id, m consensus.Message) bool { return m.Kind == consensus.FetchReply }
 		w.force(damaged)
@@ -28,7 +28,7 @@ func TestASoundSurvivorThatRestartsDuringItsFetchStillGoesOn(t *testing.T) {
 
 // The operator counted on that survivor, so only a second command may give it up.
 func TestAnAcceptedLossEndsIfTheSoundSurvivorFails(t *testing.T) {
-	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+	scenarioWith(t, timing.PledgesLast, toys, func(w *world) {
 		sound, damaged := w.loseOneOfTwoWithHoles(true)
 		w.intercept = func(_, _ id, m consensus.Message) bool { return m.Kind == consensus.FetchReply }
 		w.force(damaged)
@@ -52,7 +52,7 @@ func TestAnAcceptedLossEndsIfTheSoundSurvivorFails(t *testing.T) {
 
 // A full disk stalls a log in the same way.
 func TestAnAcceptedLossWaitsForTheSoundSurvivorsDisk(t *testing.T) {
-	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+	scenarioWith(t, timing.PledgesLast, toys, func(w *world) {
 		sound, damaged := w.loseOneOfTwoWithHoles(true)
 		sound.stalledUntil = w.now + time.Minute
 		if w.forceEither(sound, damaged, time.Minute+verdictLimit) != sound {
@@ -66,7 +66,7 @@ func TestAnAcceptedLossWaitsForTheSoundSurvivorsDisk(t *testing.T) {
 
 // A reply that was lost must not be taken for a slow one, or each loss lengthens the wait after the next.
 func TestAFetchKeepsItsPaceAfterLostReplies(t *testing.T) {
-	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+	scenarioWith(t, timing.PledgesLast, toys, func(w *world) {
 		a, b, _ := w.leaveGap()
 		w.cutPowerAndLose(a)
 		lost := map[uint64]bool{}

@@ -29,13 +29,13 @@ func TestPowerCutWaitsForNoSlowReplay(t *testing.T) {
 }
 
 func TestReturningNodeStoresBeforeItApplies(t *testing.T) {
-	scenarioWith(t, timing.MarksLast, realShards, func(w *world) {
+	scenarioWith(t, timing.PledgesLast, realShards, func(w *world) {
 		_, lost, returning := w.cast()
 		end := outages[w.IntN(len(outages))](returning)
 		w.wait(30 * time.Second)
 		before := w.leader().status().Commit
 		returning.replayTakes = 10 * time.Second
-		if returning.life == nil && returning.mark == nil {
+		if returning.life == nil && returning.pledge == nil {
 			return // it has rebooted, so the two would wait
 		}
 		lost.kill()

@@ -23,7 +23,7 @@ func (w *world) inAnElection() (a, b, dead *node) {
 }
 
 func TestBothVotersAreKilledInAnElection(t *testing.T) {
-	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+	scenarioWith(t, timing.PledgesLast, toys, func(w *world) {
 		for range 8 {
 			a, b, dead := w.inAnElection()
 			a.kill()
@@ -37,7 +37,7 @@ func TestBothVotersAreKilledInAnElection(t *testing.T) {
 }
 
 func TestAVoterThatWasKilledInAnElectionIsAWitness(t *testing.T) {
-	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+	scenarioWith(t, timing.PledgesLast, toys, func(w *world) {
 		for range 8 {
 			a, b, dead := w.inAnElection()
 			a.kill()
@@ -58,8 +58,8 @@ func (w *world) standIn(returning, lost *node) {
 	w.awaitAck(restartLimit)
 }
 
-func TestAMarkOutlastsTheRestartsOfOthers(t *testing.T) {
-	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+func TestAPledgeOutlastsTheRestartsOfOthers(t *testing.T) {
+	scenarioWith(t, timing.PledgesLast, toys, func(w *world) {
 		a, b, c := w.cast()
 		c.kill()
 		share := w.Float64()
@@ -100,9 +100,9 @@ func TestRestartsPutOffNoDemotion(t *testing.T) {
 	})
 }
 
-// Its mark lists those lives, so the rosters must go on naming them.
-func TestAMarkOutlastsLivesThatNeverCaughtUp(t *testing.T) {
-	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+// Its pledge lists those lives, so the rosters must go on naming them.
+func TestAPledgeOutlastsLivesThatNeverCaughtUp(t *testing.T) {
+	scenarioWith(t, timing.PledgesLast, toys, func(w *world) {
 		a, b, c := w.cast()
 		restartSome := func(nodes ...*node) {
 			for range w.IntN(16) {
@@ -128,7 +128,7 @@ func TestAMarkOutlastsLivesThatNeverCaughtUp(t *testing.T) {
 }
 
 func TestANodeStandsInAfterACrashLoop(t *testing.T) {
-	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+	scenarioWith(t, timing.PledgesLast, toys, func(w *world) {
 		_, b, c := w.cast()
 		w.intercept = func(_, to id, m consensus.Message) bool { return to == c.id && m.Kind == consensus.Append }
 		for range 9 {
@@ -148,8 +148,8 @@ func TestANodeStandsInAfterACrashLoop(t *testing.T) {
 }
 
 // The lives on its first machine are the newest in every roster, and the one between has lost its name.
-func TestACrashLoopProvesNoOldMark(t *testing.T) {
-	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+func TestACrashLoopProvesNoOldPledge(t *testing.T) {
+	scenarioWith(t, timing.PledgesLast, toys, func(w *world) {
 		a, b, c := w.cast()
 		w.place(a.id, trio...)
 		w.settle()

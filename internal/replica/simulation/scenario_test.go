@@ -159,7 +159,7 @@ func TestSecondNodeRestartsWhileOneIsLongDead(t *testing.T) {
 		for _, restarted := range [][]*node{{a}, {b}, {a, b}} {
 			for _, n := range restarted {
 				n.kill()
-				n.mark = nil
+				n.pledge = nil
 			}
 			if restarted[0] == b {
 				w.spoilDisk(b)

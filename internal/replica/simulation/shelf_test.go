@@ -11,7 +11,7 @@ import (
 // The first to get its checkpoint back lacks the last entries, which the others have stored and do not know to be committed.
 // The world checks that no acknowledged entry is lost.
 func TestCheckpointsThatEveryNodeLackedComeBackOneByOne(t *testing.T) {
-	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+	scenarioWith(t, timing.PledgesLast, toys, func(w *world) {
 		w.place(1, trio...)
 		w.settle()
 		w.compact()

@@ -75,7 +75,7 @@ func TestAForgottenVoteElectsNobodyInAMove(t *testing.T) {
 
 // The model in package quorum shows what such votes can add up to.
 func TestASuspectVoteFromALaterLifeIsVoid(t *testing.T) {
-	scenarioWith(t, timing.MarksLast, toys, func(w *world) {
+	scenarioWith(t, timing.PledgesLast, toys, func(w *world) {
 		w.quieten() // so that any log can win
 		candidate, late, _ := w.cast()
 		var request *consensus.Message

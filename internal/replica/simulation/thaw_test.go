@@ -13,12 +13,12 @@ func (n *node) suspend() (thaw func()) {
 	n.pause()
 	frozen := *n
 	n.life.node = &frozen
-	n.life, n.mark, n.absentee = nil, nil, 0
+	n.life, n.pledge, n.absentee = nil, nil, 0
 	n.spoil("empty, on another machine", disk{})
 	return func() {
 		n.crash()
 		n.spoil("that of the suspended machine", frozen.disk)
-		n.life, n.mark, frozen.life.node = frozen.life, frozen.mark, n
+		n.life, n.pledge, frozen.life.node = frozen.life, frozen.pledge, n
 		n.resume()
 		n.do(func(l *life) { l.core.Place(n.placement(), n.preferred) })
 	}
@@ -29,7 +29,7 @@ func TestAThawedProcessElectsNobody(t *testing.T) {
 	for _, members := range [][]id{trio, quintet} {
 		forSeeds(t, *seeds/10, func(seed uint64) (*world, error) {
 			w := newWorld(seed, newToy)
-			w.size, w.keepVote = len(members), timing.MarksLast
+			w.size, w.keepVote = len(members), timing.PledgesLast
 			return w, w.play(len(members), members, func() {
 				w.settle()
 				first := w.IntN(len(members))

@@ -47,7 +47,7 @@ func TestANodeThatWasLongAwayStandsInAtOnce(t *testing.T) {
 }
 
 func TestANodeStandsInAtOnceForOneWithAGap(t *testing.T) {
-	expectWait(t, "T5", timing.MarksLast, func(w *world) {
+	expectWait(t, "T5", timing.PledgesLast, func(w *world) {
 		_, b, c := w.leaveGap()
 		missed := w.leader().status().Commit
 		w.intercept = func(_, to id, m consensus.Message) bool { // they are so many that they take an hour
@@ -85,9 +85,9 @@ func TestVerdictsComeInTimeThoughEveryDiskTurnsVerySlow(t *testing.T) {
 	knownbug.Expect(t, "T7", func() error { return turnSlow(6 * time.Second) })
 }
 
-// A mark lists only so many lives. Each of these is admitted, and ends before it has heard from any peer.
+// A pledge lists only so many lives. Each of these is admitted, and ends before it has heard from any peer.
 func TestANodeStandsInAfterLivesThatHeardNobody(t *testing.T) {
-	expectWait(t, "crash-loop-voids-a-mark", timing.MarksLast, func(w *world) {
+	expectWait(t, "crash-loop-voids-a-mark", timing.PledgesLast, func(w *world) {
 		_, b, c := w.cast()
 		w.intercept = func(_, to id, _ consensus.Message) bool { return to == c.id }
 		for range 9 {
@@ -105,7 +105,7 @@ func TestANodeStandsInAfterLivesThatHeardNobody(t *testing.T) {
 
 // A heartbeat that was already on its way comes before the first answer, and has no roster. So an echo does not show that a life has heard one.
 func TestANodeStandsInAfterLivesThatHeardOnlyHeartbeats(t *testing.T) {
-	expectWait(t, "crash-loop-voids-a-mark", timing.MarksLast, func(w *world) {
+	expectWait(t, "crash-loop-voids-a-mark", timing.PledgesLast, func(w *world) {
 		_, b, c := w.cast()
 		for range 9 {
 			c.kill()
@@ -155,7 +155,7 @@ func TestVerdictsComeInTimeOverSlowLinksAndASlowDisk(t *testing.T) {
 
 // It may not skip, since only it can make again the readings that the leader's feeds have lost.
 func TestANodeStandsInAtOnceBesideADamagedLeader(t *testing.T) {
-	expectWait(t, "damaged-leader-awaits-backlog", timing.MarksLast, func(w *world) {
+	expectWait(t, "damaged-leader-awaits-backlog", timing.PledgesLast, func(w *world) {
 		w.place(1, trio...)
 		w.settle()
 		lost, returning := w.node(2), w.node(3)

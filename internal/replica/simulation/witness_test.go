@@ -27,7 +27,7 @@ func (w *world) rewrite(change func(from, to id, m *consensus.Message) bool) {
 }
 
 // The old disk has fetched entries of terms that the witness's roster covers, but not all that its other life had stored.
-func TestHalfACatchingUpProvesNoMark(t *testing.T) {
+func TestHalfACatchingUpProvesNoPledge(t *testing.T) {
 	forSeeds(t, *seeds/30, func(seed uint64) (*world, error) {
 		w := newWorld(seed, newToy)
 		w.keepVote, w.neverSkips = voteTimes[1], true
@@ -65,7 +65,7 @@ func TestHalfACatchingUpProvesNoMark(t *testing.T) {
 
 // Node d votes only among the new voters, and missed an election by the old ones, in which c saw the other life of b.
 // It cannot speak for c, whose release has no roster to tell of that.
-func TestNewVoterConfirmsNoMarkForTheOldVoters(t *testing.T) {
+func TestNewVoterConfirmsNoPledgeForTheOldVoters(t *testing.T) {
 	forSeeds(t, *seeds/30, func(seed uint64) (*world, error) {
 		w := newWorld(seed, newToy)
 		w.keepVote = voteTimes[1]

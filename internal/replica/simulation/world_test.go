@@ -32,7 +32,7 @@ const (
 )
 
 // voteTimes are how long an absent voter keeps its vote: the least, at which runs of a few seconds meet demotions, and the usual.
-var voteTimes = [2]time.Duration{timing.DemoteSilent, timing.MarksLast}
+var voteTimes = [2]time.Duration{timing.DemoteSilent, timing.PledgesLast}
 
 // plantedBug is a mistake that the simulation must notice.
 type plantedBug int
@@ -42,7 +42,7 @@ const (
 	ackBeforeFsync
 	voteBeforeCatchingUp
 	forceDropsTail
-	markNeverRenewed
+	pledgeNeverRenewed
 	vouchForBadDisk
 	rostersNameNobody
 	gapUntold

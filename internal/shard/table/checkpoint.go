@@ -13,9 +13,9 @@ type File interface {
 	Bytes() int64
 	Limit(whole int64) int64
 	Cramped() bool
-	Begin(write func(io.Writer) error) (tablefile.Mark, error)
-	Append(write func(io.Writer) error) (tablefile.Mark, error)
-	Read(mark tablefile.Mark, read func(io.Reader) error) error
+	Begin(write func(io.Writer) error) (tablefile.Extent, error)
+	Append(write func(io.Writer) error) (tablefile.Extent, error)
+	Read(mark tablefile.Extent, read func(io.Reader) error) error
 }
 
 // Tables are all of a shard's, in the order in which they are stored.
@@ -83,7 +83,7 @@ func (im *image) compresses(first int) bool {
 
 // Save brings a table file up to date, by a part that has one of its own for each table. Each
 // write goes through wrap's writer.
-func (ims Images) Save(to File, wrap func(io.Writer) io.Writer) (tablefile.Mark, error) {
+func (ims Images) Save(to File, wrap func(io.Writer) io.Writer) (tablefile.Extent, error) {
 	parts := make([]part, len(ims))
 	var whole int64
 	grown := to.Bytes()
@@ -133,7 +133,7 @@ func (ts Tables) Read(r io.Reader) error {
 }
 
 // Load fills them from what Save wrote, up to its mark.
-func (ts Tables) Load(from File, mark tablefile.Mark) error {
+func (ts Tables) Load(from File, mark tablefile.Extent) error {
 	if err := from.Read(mark, func(file io.Reader) error {
 		return ts.each(func(t *Table) error { return t.readPart(file) })
 	}); err != nil {

@@ -36,11 +36,11 @@ func open(disk *fake.Disk) (*store, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return s, s.Reset()
 	}
-	var mark Mark
-	if _, err := binary.Decode(checkpoint, le, &mark); err != nil {
+	var extent Extent
+	if _, err := binary.Decode(checkpoint, le, &extent); err != nil {
 		return nil, err
 	}
-	err = s.Read(mark, func(r io.Reader) error {
+	err = s.Read(extent, func(r io.Reader) error {
 		var size uint32
 		if err := binary.Read(r, le, &size); err != nil {
 			return err
@@ -58,7 +58,7 @@ func (s *store) checkpoint(whole bool) error {
 	if whole || s.Bytes() == 0 {
 		write, part = s.Begin, s.state
 	}
-	mark, err := write(func(w io.Writer) error {
+	extent, err := write(func(w io.Writer) error {
 		_, err := w.Write(append(le.AppendUint32(nil, uint32(len(part))), part...))
 		return err
 	})
@@ -66,7 +66,7 @@ func (s *store) checkpoint(whole bool) error {
 		return err
 	}
 	s.saved = len(s.state)
-	if err := vfs.Replace(s.files, checkpointPath, 0, func(w io.Writer) error { return binary.Write(w, le, mark) }); err != nil {
+	if err := vfs.Replace(s.files, checkpointPath, 0, func(w io.Writer) error { return binary.Write(w, le, extent) }); err != nil {
 		return err
 	}
 	return s.Prune()
@@ -122,7 +122,7 @@ func TestACrashOrAFullDiskLeavesTheLastCheckpointOrALaterOne(t *testing.T) {
 	}
 }
 
-// FuzzRead gives a file the mark of all its bytes, or one that is a little off.
+// FuzzRead gives a file the extent of all its bytes, or one that is a little off.
 func FuzzRead(f *testing.F) {
 	f.Add([]byte("a part"), uint8(2), int16(0), uint32(0))
 	f.Add([]byte("a part"), uint8(1), int16(-1), uint32(1))
@@ -133,8 +133,8 @@ func FuzzRead(f *testing.F) {
 		if err := errors.Join(vfs.MakeDir(files, dir), vfs.WriteFile(files, l.path(1), content)); err != nil {
 			t.Fatal(err)
 		}
-		mark := Mark{1, int64(len(content)) + int64(longer), crc32.Checksum(content, castagnoli) ^ otherBits}
-		err := l.Read(mark, func(r io.Reader) error {
+		extent := Extent{1, int64(len(content)) + int64(longer), crc32.Checksum(content, castagnoli) ^ otherBits}
+		err := l.Read(extent, func(r io.Reader) error {
 			var size uint16
 			if err := binary.Read(r, le, &size); err != nil {
 				return err
@@ -142,8 +142,8 @@ func FuzzRead(f *testing.F) {
 			_, err := io.CopyN(io.Discard, r, int64(size))
 			return err
 		})
-		if err == nil && (mark.Bytes < 0 || mark.Bytes > int64(len(content)) || mark.CRC != crc32.Checksum(content[:mark.Bytes], castagnoli)) {
-			t.Fatalf("a file of %d bytes passed for %+v", len(content), mark)
+		if err == nil && (extent.Bytes < 0 || extent.Bytes > int64(len(content)) || extent.CRC != crc32.Checksum(content[:extent.Bytes], castagnoli)) {
+			t.Fatalf("a file of %d bytes passed for %+v", len(content), extent)
 		}
 	})
 }

@@ -27,10 +27,10 @@ type position struct {
 	Version int    `json:"version"`
 	Cluster string `json:"cluster"`
 	client.Place
-	// Marks follow every reading before the cursors. An earlier release wrote none.
-	Marks marks `json:"marks,omitzero"`
-	// Survivors come before every reading beyond the cursors. They are left out if the marks do.
-	Survivors marks `json:"survivors,omitzero"`
+	// Tips follow every reading before the cursors. An earlier release wrote none.
+	Tips tips `json:"marks,omitzero"`
+	// Survivors come before every reading beyond the cursors. They are left out if the tips do.
+	Survivors tips  `json:"survivors,omitzero"`
 	Anchored  int64 `json:"anchored,omitempty"` // the last anchor's minute, since 1970
 }
 
@@ -64,7 +64,7 @@ func (c *connection) checkNotRewound(ctx context.Context) error {
 		end, found := ends.Lookup(topic, partition)
 		return found && end.Err == nil && end.Offset < offset
 	}
-	for partition, m := range c.position.Marks {
+	for partition, m := range c.position.Tips {
 		if endsBefore(c.readings, partition, m.Next) {
 			return errReadingsLost
 		}
@@ -120,8 +120,8 @@ func (c *connection) resume(ctx context.Context, from forward.Source, initial fo
 	if err != nil {
 		return err
 	}
-	if c.position.Marks == nil {
-		c.position.Marks = ends
+	if c.position.Tips == nil {
+		c.position.Tips = ends
 	} else if err = c.adopt(ctx, c.position, ends); errors.Is(err, errReadingsLost) {
 		err = c.fallBack(ctx, from, ends)
 	}

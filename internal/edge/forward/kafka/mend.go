@@ -20,11 +20,11 @@ import (
 // Kafka does not sync its writes, and each partition has a log of its own. So a power cut, or a disk that is put back, can take a
 // transaction's records from some partitions and leave them in others. A position alone then skips readings or repeats them.
 //
-// Each position therefore marks the end of the readings in every partition. A new connection takes the latest position
-// whose marks the topic still bears out, reads the topic from there, and leaves out the readings that it finds.
+// Each position therefore notes the end of the readings in every partition. A new connection takes the latest position
+// whose tips the topic still bears out, reads the topic from there, and leaves out the readings that it finds.
 
-// mark is a place in a partition of readings.
-type mark struct {
+// tip is a place in a partition of readings.
+type tip struct {
 	Next int64 `json:"next"`
 	// Sum is that of the reading just before, since a log that was cut may have grown again. It is 0 if none is known.
 	Sum uint32 `json:"sum,omitempty"`
@@ -32,12 +32,12 @@ type mark struct {
 	UnixMs int64 `json:"unix_ms,omitempty"`
 }
 
-func markAfter(r *kgo.Record) mark {
-	return mark{r.Offset + 1, crc32.ChecksumIEEE(r.Value), r.Timestamp.UnixMilli()}
+func tipAfter(r *kgo.Record) tip {
+	return tip{r.Offset + 1, crc32.ChecksumIEEE(r.Value), r.Timestamp.UnixMilli()}
 }
 
-// marks are by partition. One that is missing is at its start.
-type marks map[int32]mark
+// tips are by partition. One that is missing is at its start.
+type tips map[int32]tip
 
 // survivors has the sorted offsets of the readings that the topic holds beyond the cursors, by shard.
 type survivors map[uint32][]uint64
@@ -68,16 +68,16 @@ var (
 )
 
 // settledEnds returns the ends of the topic of readings, once every transaction before them is committed or aborted.
-func (c *connection) settledEnds(ctx context.Context) (marks, error) {
-	admin, ends := kadm.NewClient(c.producer), marks{}
+func (c *connection) settledEnds(ctx context.Context) (tips, error) {
+	admin, ends := kadm.NewClient(c.producer), tips{}
 	listed, err := untilSettled(ctx, func() (kadm.ListedOffsets, error) { return whole(admin.ListEndOffsets(ctx, c.readings)) })
 	if err != nil {
 		return nil, err
 	}
-	return untilSettled(ctx, func() (marks, error) {
+	return untilSettled(ctx, func() (tips, error) {
 		stable, err := whole(admin.ListCommittedOffsets(ctx, c.readings))
 		for partition, end := range listed[c.readings] {
-			if ends[partition] = (mark{Next: end.Offset}); err == nil && stable[c.readings][partition].Offset < end.Offset {
+			if ends[partition] = (tip{Next: end.Offset}); err == nil && stable[c.readings][partition].Offset < end.Offset {
 				err = fmt.Errorf("in partition %d of %s, %w", partition, c.readings, errOpenTransaction)
 			}
 		}
@@ -86,14 +86,14 @@ func (c *connection) settledEnds(ctx context.Context) (marks, error) {
 }
 
 // adopt goes on from a position, or fails with errReadingsLost if the topic lacks some before it.
-func (c *connection) adopt(ctx context.Context, p position, ends marks) error {
+func (c *connection) adopt(ctx context.Context, p position, ends tips) error {
 	starts, err := whole(kadm.NewClient(c.producer).ListStartOffsets(ctx, c.readings))
 	if err != nil {
 		return err
 	}
-	from, unseen, found := map[int32]int64{}, marks{}, survivors{}
+	from, unseen, found := map[int32]int64{}, tips{}, survivors{}
 	for partition, start := range starts[c.readings] {
-		m := p.Marks[partition]
+		m := p.Tips[partition]
 		if from[partition] = m.Next; m.Sum != 0 && m.Next > start.Offset {
 			from[partition], unseen[partition] = m.Next-1, m
 		}
@@ -102,15 +102,15 @@ func (c *connection) adopt(ctx context.Context, p position, ends marks) error {
 		}
 		from[partition] = max(from[partition], start.Offset)
 	}
-	for partition, m := range p.Marks {
+	for partition, m := range p.Tips {
 		if ends[partition].Next < m.Next {
 			return errReadingsLost
 		}
 	}
-	last := maps.Clone(p.Marks)
+	last := maps.Clone(p.Tips)
 	err = c.readCommitted(ctx, c.readings, from, func(record *kgo.Record) error {
 		if m, awaited := unseen[record.Partition]; awaited && record.Offset+1 >= m.Next {
-			if missing := record.Offset >= m.Next; missing && !c.settings.mayHaveCompacted(m) || !missing && markAfter(record).Sum != m.Sum {
+			if missing := record.Offset >= m.Next; missing && !c.settings.mayHaveCompacted(m) || !missing && tipAfter(record).Sum != m.Sum {
 				return errReadingsLost
 			}
 			delete(unseen, record.Partition)
@@ -118,7 +118,7 @@ func (c *connection) adopt(ctx context.Context, p position, ends marks) error {
 		if r := new(reading); json.Unmarshal(record.Value, r) == nil && !r.Time.IsZero() && r.Offset >= p.Cursors[r.Shard] {
 			found[r.Shard] = append(found[r.Shard], r.Offset)
 			if record.Offset >= last[record.Partition].Next {
-				last[record.Partition] = markAfter(record)
+				last[record.Partition] = tipAfter(record)
 			}
 		}
 		return nil
@@ -136,15 +136,15 @@ func (c *connection) adopt(ctx context.Context, p position, ends marks) error {
 	}
 	found.pass(p.Cursors)
 	if p.Survivors == nil {
-		p.Survivors = p.Marks
+		p.Survivors = p.Tips
 	}
-	p.Marks = last
+	p.Tips = last
 	c.position, c.survivors = p, found
 	return nil
 }
 
 // fallBack adopts the latest anchor that the topic bears out.
-func (c *connection) fallBack(ctx context.Context, from forward.Source, ends marks) error {
+func (c *connection) fallBack(ctx context.Context, from forward.Source, ends tips) error {
 	var anchors [][]byte
 	if err := c.readSince(ctx, c.cursors, beginning, func(r *kgo.Record) error {
 		if strings.HasPrefix(string(r.Key), anchorKey) {

@@ -77,8 +77,8 @@ func (t *Topic) hazardOf(name string, replicas int, s settings) string {
 
 func (s settings) compacts() bool { return strings.Contains(s["cleanup.policy"], "compact") }
 
-// mayHaveCompacted reports whether the reading before a mark may be missing for a good reason.
-func (s settings) mayHaveCompacted(m mark) bool {
+// mayHaveCompacted reports whether the reading before a tip may be missing for a good reason.
+func (s settings) mayHaveCompacted(m tip) bool {
 	return s.compacts() && time.Now().UnixMilli()-m.UnixMs >= int64(s.number("min.compaction.lag.ms", 0))
 }
 

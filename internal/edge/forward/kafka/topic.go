@@ -174,17 +174,17 @@ func (c *connection) produce(ctx context.Context, records ...*kgo.Record) error 
 	return nil
 }
 
-// store commits readings, and then the position that marks their end.
+// store commits readings, and then the position that notes their end.
 func (c *connection) store(ctx context.Context, readings ...*kgo.Record) error {
 	return c.transact(ctx, func() error {
 		if err := c.produce(ctx, readings...); err != nil {
 			return err
 		}
 		for _, r := range readings {
-			if r.Offset < c.position.Marks[r.Partition].Next {
+			if r.Offset < c.position.Tips[r.Partition].Next {
 				return errReadingsLost // and no position passes over them
 			}
-			c.position.Marks[r.Partition] = markAfter(r)
+			c.position.Tips[r.Partition] = tipAfter(r)
 		}
 		if err := c.producePosition(ctx); err != nil {
 			return err

@@ -1,14 +1,14 @@
-// Package marks keeps a few bytes for each group in the machine's memory, where they
+// Package pledges keeps a few bytes for each group in the machine's memory, where they
 // outlive the process. No backup of the data directory holds them, so they can show
 // that it was not put back to an earlier state.
 //
 // They are in a file of shared memory, in slots of 256 bytes:
 //
 //	slot 0      | version (1) | the kernel's id of this boot | from byte 128, the machine's uptime at the last renewal, in ns (8) |
-//	slot 1 + N  | length (1) | group N's mark |
+//	slot 1 + N  | length (1) | group N's pledge |
 //
 // A slot lies within one page, so a killed process has written all of it or none.
-package marks
+package pledges
 
 import (
 	"bytes"
@@ -28,11 +28,11 @@ import (
 const (
 	// Dir is where Linux has shared memory.
 	Dir = "/dev/shm"
-	// MaxMark is the size of the largest mark.
-	MaxMark = slotBytes - 1
-	// Lasts is how long marks hold without a process. It bounds the files that removed nodes
-	// leave, and how long a release that knows nothing of marks may have run meanwhile.
-	Lasts = timing.MarksLast
+	// MaxPledge is the size of the largest pledge.
+	MaxPledge = slotBytes - 1
+	// Lasts is how long pledges hold without a process. It bounds the files that removed nodes
+	// leave, and how long a release that knows nothing of pledges may have run meanwhile.
+	Lasts = timing.PledgesLast
 
 	version   = 1
 	slotBytes = 256
@@ -40,7 +40,7 @@ const (
 	pattern   = "reweave-%s.marks"
 )
 
-// File is one node's marks. It is safe for concurrent use.
+// File is one node's pledges. It is safe for concurrent use.
 type File struct {
 	file   *os.File
 	closed chan struct{}
@@ -54,7 +54,7 @@ func Path(dir string, cluster []byte, node uint32) string {
 	return filepath.Join(dir, fmt.Sprintf(pattern, fmt.Sprintf("%x-%d", cluster, node)))
 }
 
-// Open takes the marks at path, or begins with none if they are of another boot or too old.
+// Open takes the pledges at path, or begins with none if they are of another boot or too old.
 func Open(path string) (*File, error) {
 	sweep(filepath.Dir(path))
 	file, boot, err := openInMemory(path)
@@ -79,7 +79,7 @@ func Open(path string) (*File, error) {
 	return f, nil
 }
 
-// sweep deletes the marks that have lapsed, of any node. Those of other users are out of its reach.
+// sweep deletes the pledges that have lapsed, of any node. Those of other users are out of its reach.
 func sweep(dir string) {
 	paths, _ := filepath.Glob(filepath.Join(dir, fmt.Sprintf(pattern, "*"))) // the pattern is valid
 	for _, path := range paths {
@@ -89,7 +89,7 @@ func sweep(dir string) {
 	}
 }
 
-// renewedLately goes by the machine's uptime, which a step of the time of day leaves alone. A mark of release 0.4 lacks it.
+// renewedLately goes by the machine's uptime, which a step of the time of day leaves alone. A pledge of release 0.4 lacks it.
 func renewedLately(path string) bool {
 	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
@@ -109,7 +109,7 @@ func uptime() time.Duration {
 	return time.Duration(seconds * float64(time.Second))
 }
 
-// renew keeps an idle node's marks from lapsing.
+// renew keeps an idle node's pledges from lapsing.
 func (f *File) renew() {
 	for {
 		select {
@@ -123,7 +123,7 @@ func (f *File) renew() {
 
 func (f *File) stamp() { f.write(binary.LittleEndian.AppendUint64(nil, uint64(uptime())), uptimeAt) }
 
-// Load returns a group's mark, or nil.
+// Load returns a group's pledge, or nil.
 func (f *File) Load(group uint32) []byte {
 	slot := make([]byte, slotBytes)
 	n, err := f.file.ReadAt(slot, offset(group))
@@ -133,10 +133,10 @@ func (f *File) Load(group uint32) []byte {
 	return slot[1:][:slot[0]]
 }
 
-// Store replaces a group's mark, of at most MaxMark bytes. If it cannot, all marks are lost.
-func (f *File) Store(group uint32, mark []byte) {
-	slot := [slotBytes]byte{byte(len(mark))}
-	f.write(slot[:1+copy(slot[1:], mark)], offset(group))
+// Store replaces a group's pledge, of at most MaxPledge bytes. If it cannot, all pledges are lost.
+func (f *File) Store(group uint32, pledge []byte) {
+	slot := [slotBytes]byte{byte(len(pledge))}
+	f.write(slot[:1+copy(slot[1:], pledge)], offset(group))
 }
 
 func offset(group uint32) int64 { return (1 + int64(group)) * slotBytes }
@@ -155,12 +155,12 @@ func (f *File) write(b []byte, at int64) {
 	defer f.mu.Unlock()
 	f.failed = true
 	if err := f.file.Truncate(0); err != nil {
-		// An outdated mark would vouch for an outdated disk. Up to now it is true.
+		// An outdated pledge would vouch for an outdated disk. Up to now it is true.
 		panic(fmt.Errorf("cannot renew or destroy the marks in %s: %w", f.file.Name(), err))
 	}
 }
 
-// Close leaves the marks for the next process. Store must not be called afterwards.
+// Close leaves the pledges for the next process. Store must not be called afterwards.
 func (f *File) Close() error {
 	close(f.closed)
 	f.mu.Lock()

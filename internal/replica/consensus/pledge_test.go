@@ -7,20 +7,20 @@ import (
 	"fernmoor.example/reweave/internal/cluster/quorum"
 )
 
-func FuzzMark(f *testing.F) {
-	f.Add((&Mark{Promises: Promises{Term: 7, Vote: 2}, At: 9}).AppendTo(nil))
-	f.Add(largestMark().AppendTo(nil))
+func FuzzPledge(f *testing.F) {
+	f.Add((&Pledge{Promises: Promises{Term: 7, Vote: 2}, At: 9}).AppendTo(nil))
+	f.Add(largestPledge().AppendTo(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		m, err := ParseMark(b)
-		if again, againErr := ParseMark(m.AppendTo(nil)); err == nil && (againErr != nil || again != m) {
+		m, err := ParsePledge(b)
+		if again, againErr := ParsePledge(m.AppendTo(nil)); err == nil && (againErr != nil || again != m) {
 			t.Fatalf("%+v became %+v, %v", m, again, againErr)
 		}
 	})
 }
 
-func largestMark() *Mark {
+func largestPledge() *Pledge {
 	const most, first = math.MaxUint64, math.MaxUint64 >> lineageShift << lineageShift
-	m := &Mark{Promises: Promises{most, math.MaxUint32, EntryID{most, most}}, Last: EntryID{most, most}, At: most, proven: most, backed: most, roster: unwitting(first)}
+	m := &Pledge{Promises: Promises{most, math.MaxUint32, EntryID{most, most}}, Last: EntryID{most, most}, At: most, proven: most, backed: most, roster: unwitting(first)}
 	for i := range m.lives {
 		m.lives[i] = math.MaxUint32
 	}
@@ -31,15 +31,15 @@ func largestMark() *Mark {
 	return m
 }
 
-func TestEveryMarkFitsItsSlot(t *testing.T) {
-	if n := len(largestMark().AppendTo(nil)); n > 255 {
+func TestEveryPledgeFitsItsSlot(t *testing.T) {
+	if n := len(largestPledge().AppendTo(nil)); n > 255 {
 		t.Errorf("a mark takes %d bytes", n)
 	}
 }
 
-func TestMarkOfVersion1IsRead(t *testing.T) {
-	m, err := ParseMark([]byte{1, 7, 2, 0, 0, 6, 40, 9, 0x11, 3, 0x33, 0x21, 0, 0, 0, 0, 0, 0, 0, 0})
-	want := Mark{Promises: Promises{Term: 7, Vote: 2}, Last: EntryID{6, 40}, At: 9, proven: 6, lives: [markedLives]quorum.Life{0x11, 0x21}, roster: unwitting(7)}
+func TestPledgeOfVersion1IsRead(t *testing.T) {
+	m, err := ParsePledge([]byte{1, 7, 2, 0, 0, 6, 40, 9, 0x11, 3, 0x33, 0x21, 0, 0, 0, 0, 0, 0, 0, 0})
+	want := Pledge{Promises: Promises{Term: 7, Vote: 2}, Last: EntryID{6, 40}, At: 9, proven: 6, lives: [pledgedLives]quorum.Life{0x11, 0x21}, roster: unwitting(7)}
 	if err != nil || m != want {
 		t.Errorf("read %+v, %v", m, err)
 	}
@@ -59,11 +59,11 @@ func TestTestimonyIsAnEntryOfVersion1(t *testing.T) {
 	}
 }
 
-// A mark of an earlier term leaves room for a life elsewhere that began the child. One of a later term may be of a restored disk.
-func TestOnlyAMarkOfTheEntrysTermPassesToAChild(t *testing.T) {
+// A pledge of an earlier term leaves room for a life elsewhere that began the child. One of a later term may be of a restored disk.
+func TestOnlyAPledgeOfTheEntrysTermPassesToAChild(t *testing.T) {
 	for recalled, want := range map[uint64]bool{0: false, 6: false, 7: true, 8: false} {
 		c := Core{boot: 3, fencedAt: 9, applied: EntryID{7, 40}, memory: memory{intact: true, recalled: recalled}}
-		if got := c.birthMark(EntryID{1, 1}) != nil; got != want {
+		if got := c.birthPledge(EntryID{1, 1}) != nil; got != want {
 			t.Errorf("a mark of term %d passes on: %t", recalled, got)
 		}
 	}
@@ -84,7 +84,7 @@ func TestAMissedChildIsMarkedOnlyIfNoLifeCanHaveBegunIt(t *testing.T) {
 		"another lineage":            {later + 7, later + 7, memory{}, false},
 	} {
 		core := Core{boot: 3, fencedAt: c.fencedAt, applied: EntryID{c.applied, 40}, memory: c.memory}
-		if core.Term = c.fencedAt; (core.MissedMark() != nil) != c.want {
+		if core.Term = c.fencedAt; (core.MissedPledge() != nil) != c.want {
 			t.Errorf("%s: the child has a mark: %t", name, !c.want)
 		}
 	}

@@ -1,4 +1,4 @@
-package marks
+package pledges
 
 import (
 	"bytes"
@@ -16,7 +16,7 @@ func must(t *testing.T, err error) {
 	}
 }
 
-// left returns the path of the marks that a process has left, in groups 0 and 40.
+// left returns the path of the pledges that a process has left, in groups 0 and 40.
 func left(t *testing.T) string {
 	dir, err := os.MkdirTemp(Dir, "marks-test-")
 	must(t, err)
@@ -24,7 +24,7 @@ func left(t *testing.T) string {
 	path := Path(dir, []byte{0xab}, 2)
 	f, err := Open(path)
 	must(t, err)
-	f.Store(0, bytes.Repeat([]byte{1}, MaxMark))
+	f.Store(0, bytes.Repeat([]byte{1}, MaxPledge))
 	f.Store(40, []byte("the first, and longer"))
 	f.Store(40, []byte("second"))
 	if _, err := Open(path); err == nil {
@@ -34,16 +34,16 @@ func left(t *testing.T) string {
 	return path
 }
 
-func TestMarksOutliveTheProcess(t *testing.T) {
+func TestPledgesOutliveTheProcess(t *testing.T) {
 	f, err := Open(left(t))
 	must(t, err)
 	defer f.Close()
-	if len(f.Load(0)) != MaxMark || string(f.Load(40)) != "second" || f.Load(1) != nil || f.Load(41) != nil {
+	if len(f.Load(0)) != MaxPledge || string(f.Load(40)) != "second" || f.Load(1) != nil || f.Load(41) != nil {
 		t.Errorf("got %q, %q, %q and %q", f.Load(0), f.Load(40), f.Load(1), f.Load(41))
 	}
 }
 
-func TestMarksThatMayBeOldAreNotUsed(t *testing.T) {
+func TestPledgesThatMayBeOldAreNotUsed(t *testing.T) {
 	for name, spoil := range map[string]func(path string) error{
 		"lapsed":              stamp(Lasts+time.Minute, uptime()-Lasts-time.Minute),
 		"lapsed, no uptime":   stamp(Lasts+time.Minute, 0),
@@ -82,8 +82,8 @@ func FuzzLoad(f *testing.F) {
 		defer file.Close()
 		_, err = file.WriteAt(slot, offset(3))
 		must(t, err)
-		if mark := (&File{file: file}).Load(3); mark != nil && !bytes.HasPrefix(slot, append([]byte{byte(len(mark))}, mark...)) {
-			t.Fatalf("%q gave %q", slot, mark)
+		if pledge := (&File{file: file}).Load(3); pledge != nil && !bytes.HasPrefix(slot, append([]byte{byte(len(pledge))}, pledge...)) {
+			t.Fatalf("%q gave %q", slot, pledge)
 		}
 	})
 }
@@ -100,7 +100,7 @@ func stamp(age, renewed time.Duration) func(path string) error {
 	}
 }
 
-func TestMarksOutlastAStepOfTheTimeOfDay(t *testing.T) {
+func TestPledgesOutlastAStepOfTheTimeOfDay(t *testing.T) {
 	for _, step := range []time.Duration{time.Hour, -time.Hour} {
 		path := left(t)
 		must(t, os.Chtimes(path, time.Time{}, time.Now().Add(step)))

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package marks
+package pledges
 
 import (
 	"errors"

@@ -12,7 +12,7 @@ const restartLimit = 3 * time.Second
 
 func TestProcessesRestartBesideAnAbsentVoter(t *testing.T) {
 	scenario(t, func(w *world) {
-		for _, n := range w.nodes { // its peers then know of a boot that its mark lacks
+		for _, n := range w.nodes { // its peers then know of a boot that its pledge lacks
 			n.crash()
 			n.start()
 			w.wait(time.Second)
@@ -60,7 +60,7 @@ func (w *world) requireWait() {
 
 // The disk goes back to each of its last states in turn, while the machine stays up.
 // A state that lacks nothing promised may count, so the usual checks are the judge.
-func TestMarkShowsAnyOlderDisk(t *testing.T) {
+func TestPledgeShowsAnyOlderDisk(t *testing.T) {
 	forSeeds(t, *seeds/3, func(seed uint64) (*world, error) {
 		w := newWorld(seed, newToy)
 		return w, w.play(3, trio, func() {
@@ -82,11 +82,11 @@ func TestMarkShowsAnyOlderDisk(t *testing.T) {
 }
 
 // Memory and disk are both old: a snapshot of the machine, or a machine that the node had left.
-func TestWitnessDisprovesAnOldMark(t *testing.T) {
+func TestWitnessDisprovesAnOldPledge(t *testing.T) {
 	scenario(t, func(w *world) {
 		a, b, c := w.cast()
 		b.kill()
-		disk, mark := b.disk, b.mark
+		disk, pledge := b.disk, b.pledge
 		b.start()
 		w.settle()
 		w.wait(1100 * ms)
@@ -95,7 +95,7 @@ func TestWitnessDisprovesAnOldMark(t *testing.T) {
 		a.crash()
 		b.crash()
 		b.spoil("old", disk)
-		b.mark = mark
+		b.pledge = pledge
 		if w.chance(0.5) {
 			c.exit()
 		}
@@ -146,7 +146,7 @@ func TestVouchIsRefusedByAReplicaThatKnowsBetter(t *testing.T) {
 		a.crash()
 		b.exit()
 		if w.chance(0.5) {
-			old, b.mark = disk{}, nil
+			old, b.pledge = disk{}, nil
 		}
 		b.spoil("old or empty", old)
 		w.start(b, c)
