@@ -58,15 +58,16 @@ func (r *round) awaitAnswers(ctx context.Context, before survey) (whole bool, er
 
 // searchAll goes on until each group has been in a search that was whole. After one that was
 // not it takes half as many, so that a cluster which sheds a search now and then still gets through them.
+// Each takes a hold, so the count grows ever faster while they are whole. Or a storm that shed them all would be followed by a minute of small ones.
 func searchAll(ctx context.Context, groups []unexplained.Group, search func(context.Context, []unexplained.Group) (bool, error)) error {
-	for count := len(groups); len(groups) > 0; {
+	for count, growth := len(groups), 2; len(groups) > 0; {
 		switch whole, err := search(ctx, groups[:count]); {
 		case err != nil:
 			return err
 		case whole:
-			groups, count = groups[count:], min(2*count, len(groups)-count)
+			groups, count, growth = groups[count:], min(growth*count, len(groups)-count), min(growth*growth, len(groups)+2)
 		default:
-			count = (count + 1) / 2
+			count, growth = (count+1)/2, 2
 		}
 	}
 	return nil

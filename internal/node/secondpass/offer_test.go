@@ -33,6 +33,18 @@ func TestEveryGroupIsSearchedThoughSomeSearchesAreAlwaysShed(t *testing.T) {
 	}
 }
 
+func TestFewSearchesFollowAStormThatShedThemAll(t *testing.T) {
+	const shed = 20
+	searches := 0
+	err := searchAll(t.Context(), make([]unexplained.Group, mostSeeds), func(context.Context, []unexplained.Group) (bool, error) {
+		searches++
+		return searches > shed, nil
+	})
+	if err != nil || searches > shed+5 {
+		t.Errorf("%d searches followed: %v", searches-shed, err)
+	}
+}
+
 // suspended is a process whose clock shows one time.
 type suspended struct {
 	loop.Process

@@ -2,6 +2,7 @@ package secondpass
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -62,34 +63,61 @@ func (b *bookings) book(now, searched time.Duration, reports, workers int, patie
 	return wait, since, true
 }
 
-// thrift spaces work that is as dear for a few keys as for many. Where keys come all day, it would otherwise never
-// end. So that work takes a tenth of the time in the long run, and no wait follows a burst of up to half a minute.
-type thrift struct{ dueAt time.Duration }
+// thrift spaces work that is as dear for a few keys as for many. Where keys come all day, it would otherwise never end.
+// So that work takes a tenth of the node's time in the long run. But no wait follows half a minute of it, or falls
+// within three passes in a row, whatever they cost: keys that come together, yet not at once, are owed two or three.
+type thrift struct {
+	dueAt   time.Duration
+	last    map[int]cost  // by shard
+	dearest time.Duration // of the passes since nothing was due
+}
+
+// cost is the work of the rounds that have read a pass.
+type cost struct {
+	id     uint64
+	worked time.Duration
+}
 
 const (
-	thriftParts, thriftSaves = 10, 5 * time.Minute
+	thriftParts, thriftSaves, freePasses = 10, 5 * time.Minute, 3
 	// The longest waits. That between two sweeps leaves them most of a day's history.
 	longestForKeys, longestForSweeps = 5 * time.Minute, 4 * time.Hour
 )
 
-func (t *thrift) spend(now, worked, longestWait time.Duration) {
-	t.dueAt = min(max(t.dueAt, now)+thriftParts*worked, now+thriftSaves+longestWait)
+// spend takes the ID of the pass that a round has read in each shard.
+func (t *thrift) spend(now, worked time.Duration, read map[int]uint64, longestWait time.Duration) {
+	if t.dueAt <= now {
+		t.dearest = 0
+	}
+	last := make(map[int]cost, len(read))
+	for shard, id := range read {
+		c := cost{id, worked}
+		if t.last[shard].id == id {
+			c.worked += t.last[shard].worked
+		}
+		last[shard], t.dearest = c, max(t.dearest, c.worked)
+	}
+	t.last, t.dueAt = last, min(max(t.dueAt, now)+thriftParts*worked, now+t.saves()+longestWait)
 }
 
-func (t *thrift) allows(now time.Duration) bool { return t.dueAt <= now+thriftSaves }
+func (t *thrift) saves() time.Duration { return thriftSaves + (freePasses-1)*thriftParts*t.dearest }
+
+func (t *thrift) allows(now time.Duration) bool { return t.dueAt <= now+t.saves() }
 
 // failures spaces the rounds that fail. The cause, such as an election, is usually over by the next. One that lasts, such as
 // an absent replica, would have the same reports searched again and again, so those rounds soon take only a tenth of the time.
 type failures struct{ factor time.Duration } // for the next
 
-// after returns the pause that follows a round.
-func (f *failures) after(err error, worked time.Duration) time.Duration {
+// after returns the pause that follows a round. What it has waited already, as for a busy search, is part of that.
+func (f *failures) after(err error, worked, waited time.Duration) time.Duration {
 	const longest = 5 * time.Minute
 	if err == nil {
 		f.factor = 0
-		return lookEvery
 	}
-	pause := lookEvery + min(f.factor*max(worked, lookEvery), longest)
+	if err == nil || errors.Is(err, errBroken) { // the round before has been counted
+		return 0
+	}
+	pause := min(max(f.factor*max(worked, lookEvery)-waited, 0), longest)
 	f.factor = min(2*f.factor+1, thriftParts)
 	return pause
 }

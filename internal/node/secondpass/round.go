@@ -32,6 +32,8 @@ const (
 	newest, recent = 1 << 10, 1 << 16
 	// At over fewAddrs, strangers' frames show one of a pass's addresses so often that those which look foreign are left out.
 	fewAddrs = 1 << 12
+	// A round asks as many shards at once as there are nodes, up to mostAsked, since it holds a page of each.
+	mostAsked = 12
 )
 
 var (
@@ -42,10 +44,11 @@ var (
 // round is one of a Worker's.
 type round struct {
 	*Worker
-	owed   []*owed
-	began  time.Duration
-	worked time.Duration  // in begin
-	ledBy  map[int]uint32 // by group, as of the last survey
+	owed  []*owed
+	began time.Duration
+	ledBy map[int]uint32 // by group, as of the last survey
+	// In begin, all cores together worked for second passes, those of other nodes too, and otherwise it waited.
+	worked, waited time.Duration
 
 	// Once begin has returned, read says that it has not failed. Once ended is closed, err is final.
 	read  bool
@@ -115,7 +118,7 @@ func (r *round) work(ctx context.Context, piece func(*sparetime.Turn)) {
 	piece(&turn)
 }
 
-// readSeeds takes a page of each pass in turn.
+// readSeeds takes a page of each pass in turn, and asks for one on each core.
 func (r *round) readSeeds(ctx context.Context) error {
 	r.intact = map[*owed][]*peerpb.Unexplained{}
 	if slices.ContainsFunc(r.owed, (*owed).isNews) {
@@ -131,50 +134,78 @@ func (r *round) readSeeds(ctx context.Context) error {
 			return err
 		}
 	}
-	for until, left := r.Process.Now()+readFor, slices.Clone(r.owed); len(left) > 0 && r.seeds < mostSeeds && r.Process.Now() < until; r.turn++ {
-		o := left[0]
-		if err := r.readPage(ctx, o); err != nil {
+	for until, left := r.Process.Now()+readFor, slices.Clone(r.owed); len(left) > 0 && r.seeds < mostSeeds && r.Process.Now() < until; {
+		pages, err := atOnce(r.Process, left[:min(max(1, r.Cores), len(left))], func(o *owed) (nextPage, error) { return r.nextPage(ctx, o) })
+		if err != nil {
 			return err
 		}
-		if left = left[1:]; o.hasMore() {
-			left = append(left, o)
+		for _, page := range pages {
+			if o := left[0]; r.seeds < mostSeeds {
+				r.takePage(ctx, o, page)
+				if r.turn, left = r.turn+1, left[1:]; o.hasMore() {
+					left = append(left, o)
+				}
+			}
 		}
 	}
 	return nil
 }
 
-// readPage moves a pass on by a page, in memory.
-func (r *round) readPage(ctx context.Context, o *owed) error {
-	if o.Cause == passes.LateCopies && o.To <= o.From { // a query within no verdicts would be for all
-		o.moved, o.done = true, true
-		return nil
+// atOnce returns each item's answer, in order. A large cluster could not afford a round trip for each in turn.
+func atOnce[Item, Answer any](p loop.Process, items []Item, ask func(Item) (Answer, error)) ([]Answer, error) {
+	answers, asking := make([]Answer, len(items)), loop.NewGroup(p)
+	for i, item := range items {
+		asking.Try(func() (err error) {
+			answers[i], err = ask(item)
+			return err
+		})
 	}
-	shards, source := r.Router.Map(), o.shard.Number()
-	if !shards.Has(source) {
-		return fmt.Errorf("this node has yet to hear of shard %d", source)
+	return answers, asking.Wait()
+}
+
+// nextPage is a pass's, or has none if the pass is for no verdicts.
+type nextPage struct {
+	*peerpb.UnexplainedPage
+	source int
+	more   bool // an absent replica may have
+}
+
+func (r *round) nextPage(ctx context.Context, o *owed) (next nextPage, err error) {
+	if o.Cause == passes.LateCopies && o.To <= o.From { // a query within no verdicts would be for all
+		return next, nil
+	}
+	shards := r.Router.Map()
+	if next.source = o.shard.Number(); !shards.Has(next.source) {
+		return next, fmt.Errorf("this node has yet to hear of shard %d", next.source)
 	}
 	for range o.Up {
-		source, _ = shards.Parent(source)
+		next.source, _ = shards.Parent(next.source)
 	}
-	page, more, err := r.page(ctx, o.query(source))
-	if err != nil {
-		return err
+	next.UnexplainedPage, next.more, err = r.page(ctx, o.query(next.source))
+	return next, err
+}
+
+// takePage moves a pass on by one, in memory.
+func (r *round) takePage(ctx context.Context, o *owed, page nextPage) {
+	if page.UnexplainedPage == nil {
+		o.moved, o.done = true, true
+		return
 	}
+	shards := r.Router.Map()
 	r.each(ctx, page.Reports, func(u *peerpb.Unexplained) {
 		if _, addr := r.shownBy(u); o.Up == 0 || shards.OfAddr(addr) == o.shard.Number() {
 			r.addSeed(o, u)
 		}
 	})
-	if o.held = more; o.held { // what there is of the page is searched, and the pass stays before it
-		return nil
+	if o.held = page.more; o.held { // what there is of the page is searched, and the pass stays before it
+		return
 	}
 	o.moved, o.To = true, page.From
-	if _, split := shards.Parent(source); page.Last && split && o.Cause != passes.LateCopies {
+	if _, split := shards.Parent(page.source); page.Last && split && o.Cause != passes.LateCopies {
 		o.Up, o.To = o.Up+1, passes.End
 	} else {
 		o.done = page.Last
 	}
-	return nil
 }
 
 // query asks a shard for the pass's next page.
@@ -287,7 +318,7 @@ func (r *round) inAllShards(ctx context.Context, asked *peerpb.UnexplainedQuery,
 	shards, visiting := r.Router.Map().All(), loop.NewLock(1)
 	asking, ctx := loop.WithGroup(ctx, r.Process)
 	var next atomic.Int32
-	for range min(max(2, r.Cores), len(shards)) {
+	for range min(max(2, r.Cores, min(len(r.Router.InReach()), mostAsked)), len(shards)) {
 		asking.Try(func() error {
 			for i := int(next.Add(1)); i <= len(shards); i = int(next.Add(1)) {
 				q := &peerpb.UnexplainedQuery{To: passes.End, Within: asked.Within, Wide: asked.Wide, Bands: asked.Bands, Heard: asked.Heard}
@@ -344,12 +375,12 @@ func fullest(self uint32, placed []uint32, ask func(node uint32) (*peerpb.Unexpl
 // advance gives a pass's own leader the intact frames, and moves it on. All go into the log of one term,
 // so no election stores the second without the first.
 func (r *round) advance(ctx context.Context, o *owed) error {
-	const atOnce = 256
+	const offered = 256
 	intact := r.intact[o]
 	slices.SortStableFunc(intact, func(a, b *peerpb.Unexplained) int {
 		return cmp.Compare(record.Report(a.Report).UnixMs(), record.Report(b.Report).UnixMs())
 	})
-	for some := range slices.Chunk(intact, atOnce) {
+	for some := range slices.Chunk(intact, offered) {
 		if err := r.insist(ctx, func() (all bool, err error) {
 			some, err = r.offerTo(ctx, o.shard, o.term, some, r.lastedS())
 			return len(some) == 0, err

@@ -30,14 +30,21 @@ type survey struct {
 func (r *round) survey(ctx context.Context) (survey, error) {
 	all, nodes, alike := survey{epochs: map[uint32]epoch{}}, r.Router.InReach(), true
 	ledBy := map[int]uint32{}
-	var slowest, fastest time.Duration
-	for _, id := range nodes {
+	type answer struct {
+		*peerpb.SearchAgainReply
+		ahead time.Duration
+	}
+	answers, err := atOnce(r.Process, nodes, func(id uint32) (answer, error) {
 		reply, err := r.ask(ctx, id, &peerpb.SearchAgainRequest{})
-		if err != nil {
-			return all, err
-		}
-		ahead := time.UnixMilli(reply.UnixMs).Sub(r.Process.Wall())
-		all.epochs[id], slowest, fastest = epoch{reply.Start, reply.Dropped}, min(slowest, ahead), max(fastest, ahead)
+		return answer{reply, time.UnixMilli(reply.GetUnixMs()).Sub(r.Process.Wall())}, err
+	})
+	if err != nil {
+		return all, err
+	}
+	var slowest, fastest time.Duration
+	for i, reply := range answers {
+		id := nodes[i]
+		all.epochs[id], slowest, fastest = epoch{reply.Start, reply.Dropped}, min(slowest, reply.ahead), max(fastest, reply.ahead)
 		all.unanswered = max(all.unanswered, time.Duration(reply.UnansweredMs)*time.Millisecond)
 		alike = alike && slices.Equal(reply.InReach, nodes)
 		for _, group := range reply.Leads {

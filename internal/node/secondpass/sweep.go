@@ -71,12 +71,10 @@ func (r *round) tellLeaders(ctx context.Context, shards []int, addrs []uint32) e
 		id := r.leaderOf(shard)
 		led[id] = append(led[id], uint32(shard))
 	}
-	for _, id := range slices.Sorted(maps.Keys(led)) {
-		if _, err := r.ask(ctx, id, &peerpb.SearchAgainRequest{SweepShards: led[id], SweepAddrs: addrs}); err != nil {
-			return err
-		}
-	}
-	return nil
+	_, err := atOnce(r.Process, slices.Sorted(maps.Keys(led)), func(id uint32) (*peerpb.SearchAgainReply, error) {
+		return r.ask(ctx, id, &peerpb.SearchAgainRequest{SweepShards: led[id], SweepAddrs: addrs})
+	})
+	return err
 }
 
 // oweSweeps answers such a call once all of its shards have applied it.

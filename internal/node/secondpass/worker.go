@@ -81,16 +81,21 @@ func (w *Worker) Run(ctx context.Context) {
 	defer settling.Wait() //nolint:errcheck // each round keeps its own error
 	var open []*round     // oldest first
 	var failures failures
+	var resumeAt time.Duration
+	var inReach []uint32
 	for pause := lookEvery; loop.Sleep(ctx, w.Process, pause); {
 		pause = lookEvery
-		for len(open) > 0 && loop.Try(open[0].ended) {
-			if err := open[0].err; err != nil {
-				w.Logger.Debug("a second pass waits", "error", err)
+		for ; len(open) > 0 && loop.Try(open[0].ended); open = open[1:] {
+			r := open[0]
+			if r.err != nil {
+				w.Logger.Debug("a second pass waits", "error", r.err)
 			}
-			pause = failures.after(open[0].err, open[0].worked)
-			open = open[1:]
+			resumeAt = max(resumeAt, w.Process.Now()+failures.after(r.err, r.worked, r.waited))
 		}
-		if pause > lookEvery || len(open) == mostRounds {
+		if nodes := w.Router.InReach(); !slices.Equal(nodes, inReach) { // which may have ended the cause
+			inReach, resumeAt, failures.factor = nodes, 0, 0
+		}
+		if w.Process.Now() < resumeAt || len(open) == mostRounds {
 			continue
 		}
 		r := &round{Worker: w, began: w.Process.Now(), ended: make(chan struct{})}
@@ -99,7 +104,8 @@ func (w *Worker) Run(ctx context.Context) {
 		}
 		spent := w.Spare.Spent(admit.SecondPass)
 		r.err = r.begin(ctx)
-		r.worked = w.Spare.Spent(admit.SecondPass) - spent
+		r.worked = (w.Spare.Spent(admit.SecondPass) - spent) / time.Duration(max(1, w.Cores))
+		r.waited = max(0, w.Process.Now()-r.began-r.worked)
 		w.payFor(r)
 		w.Logger.Debug("a round of second passes", "passes", len(r.owed), "reports", r.seeds, "groups", len(r.groups), "took", w.Process.Now()-r.began)
 		if r.err == nil && slices.ContainsFunc(r.owed, (*owed).hasMore) {
@@ -131,13 +137,19 @@ func (w *Worker) goOn(ready []*owed, open []*round) []*owed {
 
 // payFor charges a round's work to the keys that it served.
 func (w *Worker) payFor(r *round) {
-	has := func(cause passes.Cause) bool {
-		return slices.ContainsFunc(r.owed, func(o *owed) bool { return o.Cause == cause })
+	of := func(cause passes.Cause) map[int]uint64 {
+		read := map[int]uint64{}
+		for _, o := range r.owed {
+			if o.Cause == cause {
+				read[o.shard.Number()] = o.ID
+			}
+		}
+		return read
 	}
-	if has(passes.Sweep) {
-		w.sweeps.spend(w.Process.Now(), r.worked, longestForSweeps)
-	} else if has(passes.NewKeys) {
-		w.keys.spend(w.Process.Now(), r.worked, longestForKeys)
+	if read := of(passes.Sweep); len(read) > 0 {
+		w.sweeps.spend(w.Process.Now(), r.worked, read, longestForSweeps)
+	} else if read := of(passes.NewKeys); len(read) > 0 {
+		w.keys.spend(w.Process.Now(), r.worked, read, longestForKeys)
 	}
 }
 
