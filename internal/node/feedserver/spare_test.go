@@ -92,3 +92,52 @@ func TestAStreamThatStaysShortOfTheEndIsBehindThoughItIsNotFar(t *testing.T) {
 		f.noteProgress()
 	}
 }
+
+func TestReadersThatComeBackFarBehindCatchUpInTurnWithNoSpareTime(t *testing.T) {
+	const eachStep, step, readers = 1000, 100 * time.Millisecond, 3
+	records := feed.New(t.TempDir(), feed.Options{})
+	defer records.Close()
+	grow := func(count int) {
+		for range count {
+			records.Append(record.ErasedReading)
+		}
+		records.Publish()
+	}
+	grow(2 * farBehind)
+	world := virtual.NewWorld(1)
+	process := world.NewProcess()
+	var gauge admit.Gauge
+	s := New(Config{Process: process, Spare: sparetime.New(process, &gauge.Spare, 1), Shards: evenShards(1), Replica: func(uint32) (*Replica, error) {
+		return &Replica{Readings: records.Numbered(), InTouch: func() bool { return true }, Replaced: func() bool { return false }}, nil
+	}})
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	process.Go(func() { s.Run(ctx) })
+	gauge.Update(admit.Signals{Now: process.Now(), CPUWait: time.Second})
+	for range 100 {
+		gauge.Spare.Book(process.Now(), admit.Reader, time.Second)
+	}
+	var all []*follower
+	for i := range readers {
+		f, err := s.newFollower(0, false)
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.offset, all = uint64(i), append(all, f)
+		process.Go(func() { _ = f.pump(ctx, noLimit, s.share(&batchesWithin{ctx: ctx})) }) // it ends with ctx
+	}
+	for steps, caughtUp := 0, 0; caughtUp < readers; steps++ {
+		grow(eachStep)
+		world.Run(step, func() bool { return false })
+		var read uint64
+		caughtUp = 0
+		for _, f := range all {
+			if read += f.offset; f.offset+2*eachStep >= records.End() {
+				caughtUp++
+			}
+		}
+		if steps == 30 && read > chaseFactor*uint64(steps)*eachStep+farBehind/2 || steps > 1000 {
+			t.Fatalf("after %d steps they have read %d, and %d are at the end", steps, read, caughtUp)
+		}
+	}
+}

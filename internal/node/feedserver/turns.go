@@ -8,7 +8,7 @@ import (
 	"fernmoor.example/reweave/internal/base/timing"
 )
 
-// A stream that is behind reads only in the node's spare time. It is so if it begins with over farBehind records to read, or has not
+// A stream that is behind reads in the node's spare time, but for its chase. It is so if it begins with over farBehind records to read, or has not
 // been near the end for timing.Deadline. The others' readings may still be in time. In an overload farBehind is under a
 // second of one shard, so a live stream that hiccups must not count as behind: it would then stay so.
 // Those that need the disk take turns too, one for each core. If hundreds were ready to run, every report would wait for a time slice of each.
@@ -37,8 +37,13 @@ func (f *follower) noteProgress() {
 func (f *follower) fillInTurn(ctx context.Context, b *batch, size int, limit uint64) (due bool, err error) {
 	s, behind := f.server, f.isBehind()
 	defer f.noteProgress()
+	waits := behind && s.cfg.Spare != nil && f.offset < limit
+	if from := f.offset; waits && !f.replay && s.chases.allow(s.now(), f.feedName(), from, f.feed.End()) {
+		waits = false
+		defer func() { s.chases.pay(f.feedName(), f.offset-min(from, f.offset)) }()
+	}
 	switch {
-	case behind && s.cfg.Spare != nil && f.offset < limit:
+	case waits:
 		patience := loop.Forever
 		if !f.replay { // which has no heartbeats
 			patience = f.sentAt.Truncate(timing.FeedHeartbeat) + timing.FeedHeartbeat - s.now()
