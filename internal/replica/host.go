@@ -50,6 +50,7 @@ type Config struct {
 	// It counts toward the checkpoints' size.
 	SideBytes func() int64
 	// Bulky, if set, reports that the log grows by few and large writes, which gain nothing from files that were filled first.
+	// The groups are checkpointed when that ends, if the log is then idle.
 	Bulky func() bool
 	// Wanted, if set, hears that a group which does not run here counts on this
 	// node's vote. It should have the group started, and must not block.

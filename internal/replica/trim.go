@@ -42,6 +42,8 @@ type trimmer struct {
 	failing bool
 	// repruned is when it last looked for groups that are unpruned.
 	repruned time.Duration
+	// bulkEnd is where the head stood when the log was last bulky.
+	bulkEnd uint64
 
 	cycle sync.Mutex
 	// growth is how much the log grew in the last whole minCycle.
@@ -95,10 +97,21 @@ func (t *trimmer) checkpoint() {
 	t.reprune()
 	for t.ctx.Err() == nil {
 		_, head := t.log.Bounds()
+		if t.bulky() {
+			t.bulkEnd = head
+		}
 		if !t.checkpointOldest(head, t.target(head)+2*t.restated()) {
 			return
 		}
 	}
+}
+
+func (t *trimmer) bulky() bool { return t.cfg.Bulky != nil && t.cfg.Bulky() }
+
+// keepsImport reports whether a group needs a long import's entries, and no traffic will push them out. They take three
+// times as long to apply as their tables take to load, so they would slow every start and every rebuild.
+func (t *trimmer) keepsImport(g *Group, head uint64) bool {
+	return g.needs.Load()+uint64(segmentSize(t.cfg.DiskBytes)) < t.bulkEnd && t.allButIdle(head) && !t.bulky()
 }
 
 // restated is how much the groups' last checkpoints wrote to the log again, since it was not
@@ -146,7 +159,7 @@ func (t *trimmer) checkpointOldest(head, target uint64) bool {
 	}
 	// On a full disk the log may have stopped, and a checkpoint is what lets it and the side files be trimmed.
 	overdue := oldest.needs.Load()+target <= head || oldest.needs.Load() < max(t.fullSince.Load(), t.stoppedAt(head))
-	overdue = overdue || oldest.outdated() || oldest.needs.Load() < t.log.OutdatedBefore()
+	overdue = overdue || oldest.outdated() || oldest.needs.Load() < t.log.OutdatedBefore() || t.keepsImport(oldest, head)
 	// One that is outdated goes first, and must not keep waiting another whose log is too long.
 	pressing := oldest.needs.Load()+t.bearable(target) <= head || oldest.outdated() && t.pace.overlong.Load()
 	putOff := func() bool { return !pressing && t.log.Slow() || t.pace.hushed.Load() }
@@ -203,7 +216,7 @@ func (t *trimmer) prepare() {
 		return
 	}
 	_, head := t.log.Bounds()
-	if t.allButIdle(head) || t.cfg.Bulky != nil && t.cfg.Bulky() {
+	if t.allButIdle(head) || t.bulky() {
 		return
 	}
 	if err := t.log.Prepare(t.ctx); err != nil {
