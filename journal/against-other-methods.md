@@ -18,3 +18,18 @@ These logs have random payloads and the project's own damage. The figures are go
 The rivals are this project's own implementations, and use Reweave's frames and checks. OPR (Balanuta et al., MobiSys 2020) also uses
 the signal's strength across the packet, which stock gateways do not report. ECCR is described in arXiv 2109.05193. None of them can help a packet that only one station heard,
 and on a normal day that is nine in ten of the lost ones.
+
+## The project's own models
+
+    go run ./experiments/rivals --seed 9101 --seeds 1 --lost 15000 --tables history --payloads water-log-1h.jsonl
+
+These [models](../docs/simulator.md#damage-models) damage each copy by itself, and flatter repair. `bytes` stays the benchmarks' model, so that releases can be compared. Each cell is for a normal day / a storm, and is good to about half a point.
+Version 3 trades some of these for collisions: on a normal day under `bytes` it recovers 97.5, and `conformant` 92.7.
+
+| recovered with version 2 of `full`, % | |
+|---|---|
+| `bytes` | 98.5 / 99.3 |
+| `symbols` | 99.7 / 99.9 |
+| `bytes`, with a leak in each lost reading | 91.3 / 94.6 |
+| `bytes`, with FOpts in every uplink | 91.0 / 94.4 |
+| `bytes`, with random payloads | 58.7 / 72.6 |

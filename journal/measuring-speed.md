@@ -63,3 +63,22 @@ The cluster then took 70% of what it had taken in the overload. With background 
 - In the simulation, 1 of 60 seeds of `TestFollowersTakeOverFromAStarvedLeader` leaves the two sound nodes with 5 and 7 leaders, 4 s after the third has fallen to 2%. Letting its peers believe a round trip of over 1 s, whatever speed it claims, changed nothing. By reading, a node that is silent most of the time is never counted as late, so it keeps its place in the plan.
 - A node without `/proc` knows only its cores and its clock.
 - Programs at idle priority make an idle node's supply look small. That moves nothing, but `status` understates its cores.
+
+## The thresholds as built
+
+A node gives up work if it is both late and slower than its peers. So nothing moves among equal machines, however busy they are.
+
+Its *wait* is the time that a report loses there: the longest of the wait for a core, two syncs of its disk, and two round trips to its nearer peers. Its *speed* is its available cores times their clock. Those cores are what it uses and what lies idle, within any quota, so other programs and a busy host count against it, and its own load does not.
+
+| the wait is over 200 ms | after | it gives up |
+|---|---|---|
+| For a core, at 50% of most peers' speed or less | 0.2 to 0.5 s | Its leaders, stations, searches and readers |
+| For a core, at 60 to 80% of it | 1 s at 60%, and 4 s at 70% | The same, but it keeps up to half of its leaders while it keeps up |
+| For the disk, and four times most peers' wait | 2 s, or at once if the disk fails | Its leaders and readers |
+| For the link, and four times most peers' wait | 1 s | Everything |
+
+Work that is short of CPU moves only if two peers can take it, and nodes of 0.7 do not count. A node that is too starved to judge itself is overruled once most peers have found its beacons 400 ms late for a second. After `--dead-after` without half of its leaders, a node gives up half of its replicas, down to a quarter, if others have the memory.
+
+A node takes back a quarter of its leaders for each 5 s in which it waits no longer than its peers, and its stations last. It takes more than its speed can carry only while half of its cores are idle. If a step makes it late again, the next attempt takes twice as long, up to 160 s. It gets a quarter of its replicas back for each ten `--dead-after` without trouble. Until [an upgrade](../docs/upgrade.md) from 0.7 is final, it leads its whole share or nothing, and keeps its searches and replicas.
+
+A follower that lags slows no commit. Its leader keeps [a bounded log](../docs/replication.md#the-log) for it, and breaks off a snapshot before the log fills the disk. [The journal](measuring-speed.md) has the measurements.

@@ -55,3 +55,56 @@ A frame's counter is closed in one log only, no reading is copied, and the guara
 | A node restarts, or misses the entry. | It applies the entry again, or gets snapshots. Until both children have had a leader, the parent keeps its entries. If those take over 64 MB, the node keeps its whole log. |
 | A node needs the parent's snapshot, and another is lost. | **The children may wait** for the lost node, in a cluster that was restored or has accepted a loss, or if the node had skipped. You can [vouch](../docs/replication.md#vouching). |
 | You accept a loss, and the survivor never saw the entry. | The shard is split again, so its meters are kept. |
+
+## Dividing a shard
+
+Every replica divides the state itself, while it applies the entry that seals the shard, and all get the same two children, byte for byte. Each part does that in its own `split.go`.
+
+| part | where it goes |
+|---|---|
+| Sessions, with their counters, last readings and expected readings | Each goes to the child that has its address. A child numbers its rows afresh, so it takes no more memory than a shard that was filled with those meters. |
+| Listings | Each goes to the child that has its EUI. |
+| Held copies | Each goes by the address that it shows, and keeps its deadline. |
+| Kept frames | Both children inherit the feed. Each frame waits in just one of them, for the rest of its 72 hours. |
+| Tombstones | Those in memory go by address. Both children inherit the archive, and drop each other's tombstones as they merge its files. |
+| Cold sessions | They go as tombstones do, but each child drops the other's within a day. |
+| Consumers | Each is registered in both children, with its holder, at the start of their feeds. Its place in the parent's feed stays there. |
+| Erasures | All three shards remember them. A later erasure goes to the sealed shard too, for the sake of its feeds. |
+| Totals and accounts | They stay with the parent, except for what a late copy could still take back: recent rescues, losses and unheard readings. Those move to the children, as does the count of the kept frames that wait. A cluster's figures are the sums over all shards, sealed or live, and a split changes none. |
+| The [risk budget](../docs/risk.md) | Each child gets half of what has been saved, and the buckets for `plain` are topped up. |
+
+The state does not know the kept frames' addresses, which lie only on disk. So if any frames wait, the first request to split only has the leader read their feed, and put each frame's side in the log. The shard works on meanwhile, and the next request seals it.
+
+A child inherits files by hard links, so the pause does not depend on their size. On a file system without links they are copied, and the pause is then longer.
+
+## A bad network
+
+| what a node finds | what it does |
+|---|---|
+| Its link to a leader has been silent for 350 ms. | It sends that leader's reports through a third node. Commands take no such detour: after 3 s it refuses those for that leader at once, and the client asks another node. Neither end of the link gives tickets for calls on meters, or says that it is ready, meanwhile. For a consumer's ticket, it gets the other end's clock from a third node. |
+| It does not hear a node that one of its peers hears. | It sends its strays for that node through that peer, so copies in different shards still meet. The calls of its second passes go the same way. |
+| Several links are cut, so that no node hears all the others. | After 2 s, it sends reports through a node that hears the ones which it does not. After `--dead-after`, one end of a link is marked dead, so that commands reach every leader again. |
+| A round trip to a leader takes over 1 s, as on a link that is too thin. | It sends that leader's reports through a third node, and leaves the consumers of that leader's shards to the other replicas. |
+| Its round trip to a leader grows nearly as fast as time passes, for 3 s, while those to a majority stay short. | It asks for votes, and the group elects another leader if a majority finds the same. |
+| It does not hear a peer that most of the others hear, and one of those hears every node. | It leaves that peer its replicas and its share of the leaders, and raises an alert after `--dead-after`. |
+| A peer is [lost](../docs/replication.md#when-a-node-fails). | If a second node has lost that peer too, they elect new leaders for its groups, and tell the stations. |
+| It reaches no peer, or only a minority of the nodes and not every shard. | It asks its stations to move to another node, and refuses their reports 0.6 s later. If that minority still serves a shard after 2 s, it takes them again. If it reaches no peer, then every 3 s it asks the servers in its credential whether the cluster has new nodes. |
+| Its round trips take over 100 ms, and far longer than its peers'. | It [gives up its shards and its stations](../docs/replication.md#when-a-node-is-slow) until they are good again. |
+
+## Slow disks, as built
+
+A node with a slow disk writes its log before anything else, and puts off its feeds and checkpoints until a replay would take 4 s. If its log still reaches 600 MB, it takes no more entries until it has shortened it, or a group needs it.
+
+If another node fails as well, every commit waits for the slow disk. Verdicts can then take over 10 s on disks slower than these:
+
+| slow disks | one sync takes | slowest verdict |
+|---|---|---|
+| one | 0.5 s | 6.9 s |
+| one | 1 s | 9.1 s |
+| all three | 0.5 s | 8.3 s |
+
+Each row is 900 simulated runs of `go test ./internal/replica/simulation -run TestSlowDisksBesideAnOutage -seeds 9000 -first 8100000 -v`, without the time to read the disk at a start.
+
+## Changing voters
+
+A group changes by one voter at a time, and no zone gets more of its voters meanwhile than before or afterwards. A node deletes a replica that has moved only when all the new members vote, have caught up, and know of no damage.

@@ -197,3 +197,50 @@ Repair takes less in these cases:
 Tests raise the price of a tag's trials too, by 7%. [Recovery](../docs/recovery.md) has the shares of readings that are recovered.
 
 A node uses a station's [received CRCs](../docs/station.md) only while those of its last three checked clean frames were right. It removes any other from a damaged report, and [counts it](../docs/monitoring.md#metrics).
+
+## The rules as built: buckets, the sum and shared verdicts
+
+A damaged copy is called `recovered`, or listed among a reading's receptions, only on the evidence of its bits. Another transmission has *e* bits of evidence at most once in 2ᵉ times.
+The address, the header and FOpts never count. The ciphertext does not count alone, because a meter that restarts, or two meters with one address and AppSKey, can send the same.
+
+| the copy | what it needs |
+|---|---|
+| Any copy | 50 bits from the tag and its checks. |
+| One of a meter that shares its address and AppSKey with no other | 50 bits with the ciphertext, of which 28 are from the tag and its checks. |
+| The same, if another station heard the reading on that channel within a second | 50 bits with the ciphertext, and a tag that is whole or lies under damage. |
+| The same, if it also shows the meter's address and the frame was rebuilt from it | 24 bits with the ciphertext. |
+| The one that gave a rebuilt frame most of its tag | Nothing more. |
+
+A verdict that rests on fewer than 28 bits of the tag is marked `presumed`. It is wrong only if the meter sent two readings under one counter within a second, which a class A meter never does.
+A copy that falls short gets `too_damaged` or `noise`, even if others have delivered the reading.
+
+Of the allowance, 12% is held back, to leave room for [savings, starts and restores](../docs/risk.md#the-sum). The rest is the income of four token buckets, so that no use can starve another.
+
+| bucket | share of the whole allowance | what happens when it is empty |
+|---|---|---|
+| Clean copies, with the counters nearest to the expected one | 8% | The candidates' bucket pays. If that is empty too, the report is refused, and its station sends it again. |
+| Clean copies, with [far counters](../docs/frame.md#counters) | 2% | The frame is kept, and is delivered when a second frame confirms its counter, or [the surplus](../docs/risk.md#the-surplus) pays for its search. |
+| Candidates from repair, in its first or [second pass](../docs/second-pass.md) | 58% | Candidates go untried, beginning with the least likely. |
+| [`plain` frames](../docs/risk.md#plain) | 20% | The frame is kept. |
+
+Each of the first three saves up to five minutes of its income, and a full bucket overflows into that of the candidates.
+
+Each failed trial is charged to the station that sent the frame. One station alone gets at most half of a bucket, and the station that wastes most is shut out first. A [shared agent](../docs/shared-agent.md) counts as one station, and one of its gateways gets at most a quarter.
+
+This is the most that any 366 days can spend, with any number of shards.
+
+| source | risk |
+|---|---|
+| The income, at 30,000 transmissions a second | 0.000835 |
+| What `plain`'s seven buckets opened with, or had saved before | 0.000050 |
+| The other savings, in 1,024 shards | 0.000001 |
+| 6,000 starts of nodes, and 500 moves of a replica of every shard | 0.000010 |
+| Sum | 0.000896 |
+
+A restore gives back what `plain` frames spent after the backup, which is 0.000050 at most. So does an accepted loss, for the shards that it sets back. With two of these in a year, the sum is 0.000996.
+
+## A meter that changes its firmware
+
+Only the tag tells `lean`, `spread` and `full` frames apart, the two forms of `full`, and the [versions](../docs/frame.md#versions). Each way of reading a frame is a trial of its own, from the same buckets, so a foreign frame costs a meter up to 10. A change of firmware costs a few, once.
+
+Version 3 has the same 52 bits of tag in other places. With a tag of 8 bits, 185 of 50,000 wrong frames passed, where the formula gives 195.

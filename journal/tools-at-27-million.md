@@ -66,3 +66,19 @@ So JSON takes a third more CPU, and 150 MB in place of 92. It would be slower th
 ## Left open
 
 The import's memory grows by 100 bytes a meter with ids, and by 64 without. A list of 270M meters would have to be imported in parts.
+
+## The forwarders on two cores
+
+One forwarder started and cleared a backlog of 300,000 clean readings in these times, each the middle of three runs. Three nodes had 6 million meters with ids and two tags, and shared two cores with the forwarder and its target.
+
+| target | seconds | readings a second | memory |
+|---|---|---|---|
+| PostgreSQL | 5.9 | 51,000 | 330 MB |
+| An in-process Kafka broker | 2.6 | 115,000 | 410 MB |
+| Mosquitto, with a high `--rate` | 6.2 | 49,000 | 160 MB |
+| A mock HTTP receiver | 8.1 | 37,000 | 200 MB |
+| A mock network server, with a high `--gateway-rate` | 7.6 | 39,000 | 230 MB |
+
+There `report --read-within` took 25 s and 410 MB, nearly all for listing the meters, and `meters export` took 38 s.
+
+    go test -tags integration ./internal/edge/forward -run '^$' -bench Tools -benchtime 1x -timeout 40m -meters 6000000

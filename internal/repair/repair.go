@@ -4,6 +4,31 @@
 //
 // The package is pure. It holds no keys, looks nothing up, and counts work
 // rather than time, so the same copies always give the same candidates.
+//
+// # With a prediction
+//
+//   - The search compares the copies with each plausible sender's predicted ciphertext, for its next 28 counters and
+//     for others after an outage. A close match of the reading, or of its start or end, gives the sender and the
+//     counter.
+//   - It locates the bursts from where a copy differs, with a Markov chain for each kind of damage, and lets the
+//     equations settle the least certain bits.
+//   - It draws likely places for bursts in the tag and the checks, which no comparison shows. It also supposes that
+//     unexpected bytes were really sent, as in a leak or an alarm.
+//
+// # Solving blind
+//
+// With no sender, the solver tries choices among the copies, bursts of bits or of LoRa symbols, three lone symbols, a
+// lost tail, and scattered bits. Three things rank its solutions.
+//
+//   - Each node learns which kinds of damage its network has. No station gives over a ninth of that sample, so a
+//     network of fewer stations keeps the defaults.
+//   - A wrong solution has a random counter, so only those near a counter that a meter at the address may use go on.
+//   - A meter gets fewer unlikely candidates from stations that do not usually hear its neighbours.
+//
+// # Conformant frames
+//
+// A conformant frame has no checks, so the search lists the readings that history and the copies make likely: 4 at
+// once, and 2 s later 256, or 4,096 on a calm node. The leader weighs each one's tag.
 package repair
 
 import "fernmoor.example/reweave/frame"

@@ -44,3 +44,26 @@ Each cell has the µs of CPU for a report, and the 99th percentile of receipts i
 | 2 | 79, 116 | 102, 116 | 113, 114 |
 | 3 | 77, 131 | 98, 126 | Cut short by a time limit |
 | 4, on shared cores | | 105, 162 | 123, 602 |
+
+## The waits and the traffic, summed up
+
+These are the longest waits for a receipt, on three, five and six nodes. Nothing was lost or late. Nodes that are short of CPU can take just over 2 s at 80 ms, and a failover soon after a short cut [up to 1.6 s longer](../../docs/known-issues.md#waits-and-interruptions).
+
+| round trips | no fault | a site loses power | it is cut off | it is cut off one way | one link is cut |
+|---|---|---|---|---|---|
+| 10 ms | 0.2 s | 0.8 s | 1.0 s | 1.2 s | 0.7 s |
+| 30 ms | 0.3 s | 0.9 s | 1.0 s | 1.5 s | 0.8 s |
+| 80 ms | 0.4 s | 1.4 s | 1.7 s | 1.7 s | 1.3 s |
+| 10, 30 and 80 ms | 0.4 s | 0.7 s | 0.9 s | 1.6 s | 0.8 s |
+
+This traffic was measured at 10,000 packets a second, and scaled up. Leave room above it for a node that catches up.
+
+| nodes | replicas | bytes between sites, for each report | a site's mean at 30,000 packets a second, each way |
+|---|---|---|---|
+| 3 | 3 | 850 | 200 Mbit/s |
+| 6 | 3 | 1,150 | 280 Mbit/s |
+| 5 | 5 | 1,400 | 330 Mbit/s |
+
+The costs were measured on nine cores, by this command in turn with `--replicas 3`:
+
+    reweave sim run --profile lean --scenario storm --meters 2000000 --rate 10000 --duration 15s --nodes 5 --replicas 5

@@ -21,7 +21,7 @@ import (
 	"fernmoor.example/reweave/internal/lab/await"
 )
 
-// readShard and readFrom are the example in docs/api.md.
+// readShard and readFrom are the example in api/README.md.
 
 func readShard(ctx context.Context, feed func(address string) api.FeedClient, topology *api.Topology, cursor *api.Cursor, handle func(*api.ReadingBatch)) (children []uint32, _ error) {
 	for ; ctx.Err() == nil; time.Sleep(250 * time.Millisecond) {
@@ -71,9 +71,9 @@ func readFrom(ctx context.Context, node api.FeedClient, cursor *api.Cursor, hand
 }
 
 func TestTheAPIPageShowsTheReaderThatIsTested(t *testing.T) {
-	_, example, _ := strings.Cut(string(must(os.ReadFile("reader_test.go"))), "docs/api.md.\n\n")
+	_, example, _ := strings.Cut(string(must(os.ReadFile("reader_test.go"))), "api/README.md.\n\n")
 	example, _, _ = strings.Cut(example, "\nfunc Test")
-	if !strings.Contains(string(must(os.ReadFile("../../docs/api.md"))), "```go\n"+example+"```") {
+	if !strings.Contains(string(must(os.ReadFile("../../api/README.md"))), "```go\n"+example+"```") {
 		t.Error("the page has another example")
 	}
 }

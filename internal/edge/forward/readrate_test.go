@@ -64,10 +64,9 @@ func naiveReadRates(meters []uint32, sightings []sighting, zone string, last tim
 
 const labelledMeters = 30
 
-// byTheManual runs the SQL of docs/report.md through psql.
+// byTheManual runs the SQL that docs/report.md names through psql.
 func (c *cluster) byTheManual(db *database, zone string, last time.Time, days int) readRates {
-	_, script, _ := strings.Cut(string(must(os.ReadFile("../../../docs/report.md"))), "`read.sql`:\n")
-	script, _, _ = strings.Cut(script, "\nThen ")
+	script := string(must(os.ReadFile("../../../deploy/example/read.sql")))
 	return readRatesIn(run(c.t, "sh", "-c", `"$1" meters export --json --credential "$2" | psql -q --csv -v ON_ERROR_STOP=1 -f "$3" -v days=$4 -v last=$5 -v zone=$6 "$7"`, "sh",
 		binary, c.Dir.Admin(), file(c.t, "read.sql", script), fmt.Sprint(days), last.Format(time.DateOnly), zone, db.url))
 }

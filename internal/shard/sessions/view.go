@@ -7,6 +7,14 @@
 //
 // The log names a session by its row. So every replica gives it the same one, and only
 // the leader, which knows what proofs are on their way, asks for a row to be freed.
+//
+// Meters of one kind send much the same bytes, so their traces and listings lie in memory without the bits that nearly
+// all of them share. Each replica finds those bits for itself, and stores whole rows. The journal has the savings.
+//
+// A session's row takes about 90 bytes, and a shard holds at most 16,777,215 rows. When a session ends, its keys go
+// cold, or are erased if it was removed, and its row is freed 72 hours later. The files that were written before that
+// go within a day. A removed meter's row stays for seven days if it has unused counters, unless the meter is erased. An
+// 18-byte tombstone on disk then keeps its counters closed for good, except for the unused ones, which go cold too.
 package sessions
 
 import (
