@@ -2,7 +2,7 @@
  *
  *     MHDR 1 | DevAddr 4 | FCtrl 1 | FCnt 2 | FOpts 0-15 | FPort 0-1 | FRMPayload | MIC 4
  *
- * A frame of any other profile is then made from it, as docs/frame.md specifies.
+ * A frame of any other profile is then made from it, as frame/README.md specifies.
  * Bits are counted from the least significant of each byte. */
 #include "reweave.h"
 

@@ -1,4 +1,4 @@
-# Example alerts for one cluster. docs/monitoring.md says what to do about each.
+# Example alerts for one cluster. docs/monitoring.md lists them.
 groups:
   - name: reweave
     rules:

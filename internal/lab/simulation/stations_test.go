@@ -20,7 +20,7 @@ const (
 	maxInFlight = 4096
 )
 
-// station follows docs/api.md: it offers each report until it is acknowledged,
+// station follows api/README.md: it offers each report until it is acknowledged,
 // and leaves a node that is silent or asks it to.
 type station struct {
 	*host

@@ -9,7 +9,7 @@
 // the leader, which knows what proofs are on their way, asks for a row to be freed.
 //
 // Meters of one kind send much the same bytes, so their traces and listings lie in memory without the bits that nearly
-// all of them share. Each replica finds those bits for itself, and stores whole rows. The journal has the savings.
+// all of them share. Each replica finds those bits for itself, and stores whole rows. See journal/packed-rows.md.
 //
 // A session's row takes about 90 bytes, and a shard holds at most 16,777,215 rows. When a session ends, its keys go
 // cold, or are erased if it was removed, and its row is freed 72 hours later. The files that were written before that
