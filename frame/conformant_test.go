@@ -14,7 +14,7 @@ func TestAConformantFrameDecryptsToItsReadingAtEveryLength(t *testing.T) {
 	for n := 1; n <= frame.MaxReadingLen; n++ {
 		reading, layout := make([]byte, n), frame.FormatOf(n).Layout(frame.Conformant)
 		_, _ = random.Read(reading)
-		sent, as, err := frame.FormatOf(n).Encode(nil, &s, frame.Uplink{FCnt: 9, Header: s.Usual, Payload: key.AppendPayload(nil, s.Usual, reading)})
+		sent, as, err := frame.FormatOf(n).Encode(nil, &s, frame.Uplink{FCnt: 9, Header: s.Usual, Payload: key.AppendPayload(nil, s.Usual, 0, reading)})
 		if err != nil || as != frame.Plain || len(sent) != layout.Size() || !layout.Verify(sent, &s, 9) || !bytes.Equal(layout.Decrypt(nil, sent, &s, 9).Payload, reading) {
 			t.Fatalf("%d bytes go as %v, in %x: %v", n, as, sent, err)
 		}

@@ -32,7 +32,11 @@ One gap remains: a meter that restarts its counter under the same keys shows a s
 
 We had expected some spreading to pay, since the reading's bits then show which symbols are wrong. It saves 0.6 of those 1.7 points, and loses more to collisions. Seven bytes lose 1.1 points by the first bound, and 18 if a reading has 16 bits of surprise.
 
-**Which payloads have a tag?** Replicas have no fleet key, and must all deliver the same bytes. Check bits would have told, but wrongly once in 4,096 times, and taken 12 of the 64. So the registration decides, by port and length.
+**Which payloads have a tag?** Replicas have no fleet key, and must all deliver the same bytes. Check bits would have told, but wrongly once in 4,096 times, and taken 12 of the 64. So at first the registration decided, by port and length, and a wrong length cut 8 bytes off a reading.
+Now the leader checks the tag of every frame, clean ones too, and its proof in the log says whether that held. We also weighed storing the fleet key in each shard, so that replicas could check. That would put it in every log and backup.
+
+A tag that fails may be no tag, or a wrong key. Delivering the payload whole is right for the first, and would add 8 bytes to all readings of a node that was started with a wrong key. Keeping the frame is right for the second, and would lose an old firmware's readings.
+So the frame waits only if its length is that of a tagged one, and the node has no key or the meter's last tag held. A meter whose tags never held has its payloads delivered whole, as any network server would deliver them.
 
 ## The proof
 
@@ -68,10 +72,18 @@ We looked at the quoting half before the last two changes, and it had 84.4. Noth
 
 ## The header
 
-The tag cannot cover FCtrl or FOpts. A station could otherwise put any MAC commands in a real frame, garble the MIC, and have Reweave sign them. So only the usual header is believed without the whole MIC.
+Only the MIC covers FCtrl and FOpts. The first design believed a header that looked usual, and a tester that often set ACK then got 14 frames among 32,184 that the meters had not sent. No decoder can mend that: a frame with ACK, whose flag and MIC a station has spoilt, is byte for byte a frame without ACK that has lost its MIC.
 
-At first it sufficed that a copy showed the usual flags. But we reckoned that a wrong symbol then hides a set flag in about one in 100 of the recovered frames that have one, and the scorer, which compared only payloads, could not see it. It now compares standard frames too.
-Flags amid other damage are believed only if part of the MIC agrees, or if the node has learnt that under one frame in 1,000 has any. With ADRACKReq in 5% of frames, 85.4% are recovered, and none was wrong. We estimate a few wrong flags in a million recovered frames.
+| way out | why not, or why |
+|---|---|
+| Recover only frames whose MIC is whole | It gives up every collision that reaches the frame's end. |
+| Deliver the reading, and write out no standard frame | The network server would miss those readings, and would not acknowledge them. |
+| **The tag covers FCtrl, if the application knows it** | Semtech's LoRaMac-node shows all that its `Send` makes FCtrl from, as we read in its source. A modem's application can tell from its downlinks for most uplinks. An application that is unsure says so, and gets the first row. |
+
+So Reweave now computes a MIC only for a frame that the tag covers in full. Any other has its header and its MIC as a station heard them, which is all that a network server asks. A reading's stake is divided among what the application may have said: the usual flags, those that a copy shows, and "unknown".
+A test lets a station show each of 16 flags for each of 32 headers, with any part of the MIC lost, and no frame comes out that was not sent.
+
+An application that states wrong flags breaks the format, as an encoder of `full` with a wrong header would. Its clean frames are still delivered. Its damaged ones are given up if a copy's MIC holds for other flags, or its header is whole but for those.
 
 ## The result
 

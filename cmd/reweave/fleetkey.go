@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"fernmoor.example/reweave/frame"
@@ -14,7 +15,7 @@ import (
 
 const byteOrderMark = "\ufeff"
 
-// loadFleetKey returns nil for no path.
+// loadFleetKey returns nil for no path. Any further lines have former keys.
 func loadFleetKey(path string) (*frame.FleetKey, error) {
 	if path == "" {
 		return nil, nil //nolint:nilnil // a cluster needs none
@@ -23,11 +24,14 @@ func loadFleetKey(path string) (*frame.FleetKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	key, err := frame.ParseKey(strings.TrimSpace(strings.TrimPrefix(string(text), byteOrderMark)))
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w, as from `openssl rand -hex 16`", path, err)
+	var key *frame.FleetKey
+	for _, line := range slices.Backward(strings.Split(strings.TrimSpace(strings.TrimPrefix(string(text), byteOrderMark)), "\n")) {
+		key = &frame.FleetKey{Former: key}
+		if key.Key, err = frame.ParseKey(strings.TrimSpace(line)); err != nil {
+			return nil, fmt.Errorf("%s: %w, as from `openssl rand -hex 16`", path, err)
+		}
 	}
-	return &frame.FleetKey{Key: key}, nil
+	return key, nil
 }
 
 // saveFleetKey writes a simulated fleet's to a temporary file.

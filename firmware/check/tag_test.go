@@ -55,7 +55,7 @@ func TestCTagsMatchGo(t *testing.T) {
 
 func TestTheTagIsOpenSSLsCMAC(t *testing.T) {
 	for _, v := range publishedTags {
-		key, first := v.fleet.TagKey(v.eui), [16]byte{0x52, 0, v.header.Port}
+		key, first := v.fleet.TagKey(v.eui), [16]byte{0x52, 0, v.header.Port, byte(v.known())}
 		if v.header.Confirmed {
 			first[1] = 1
 		}

@@ -11,14 +11,15 @@ import (
 )
 
 const tagHeading = `# Test vectors of the conformant profile, one a line:
-#   fleet-key DevEUI = tag-key port confirmed reading = payload
-# "C" is a confirmed uplink, and "-" an unconfirmed one. A meter has only its tag key.
+#   fleet-key DevEUI = tag-key port confirmed FCtrl reading = payload
+# "C" is a confirmed uplink, and "-" an unconfirmed one. An FCtrl of 0f is unknown. A meter has only its tag key.
 `
 
 type tagVector struct {
 	fleet   frame.FleetKey
 	eui     frame.EUI64
 	header  frame.Header
+	ctrl    byte
 	reading []byte
 }
 
@@ -27,6 +28,7 @@ func tagVectors(seed byte, readingLens ...int) (all []tagVector) {
 	r := rand.New(source)
 	for _, n := range readingLens {
 		v := tagVector{eui: frame.EUI64(r.Uint64()), header: frame.Header{Confirmed: r.IntN(2) == 0, ADR: true, Port: uint8(1 + r.IntN(223))}, reading: make([]byte, n)}
+		v.ctrl = []byte{0x80, 0x80, 0x0f, byte(r.IntN(16) << 4), 0x0f, byte(r.IntN(256))}[len(all)%6]
 		_, _ = source.Read(v.fleet.Key[:])
 		_, _ = source.Read(v.reading)
 		all = append(all, v)
@@ -36,12 +38,19 @@ func tagVectors(seed byte, readingLens ...int) (all []tagVector) {
 
 func (v tagVector) input() string {
 	key := v.fleet.TagKey(v.eui)
-	return fmt.Sprintf("%x %d %s %x", key.Key[:], v.header.Port, letters("C", v.header.Confirmed), v.reading)
+	return fmt.Sprintf("%x %d %s %02x %x", key.Key[:], v.header.Port, letters("C", v.header.Confirmed), v.ctrl, v.reading)
+}
+
+func (v tagVector) known() frame.FCtrl {
+	if v.ctrl&0x0f != 0 {
+		return frame.UnknownFCtrl
+	}
+	return frame.FCtrl(v.ctrl)
 }
 
 func (v tagVector) payload() []byte {
 	key := v.fleet.TagKey(v.eui)
-	return key.AppendPayload(nil, v.header, v.reading)
+	return key.AppendPayload(nil, v.header, v.known(), v.reading)
 }
 
 // Lengths about a block's end are where a CMAC goes wrong.

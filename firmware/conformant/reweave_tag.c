@@ -1,6 +1,6 @@
 /* The tag is the first 8 bytes of the AES-CMAC (RFC 4493) of this, as docs/frame.md specifies:
  *
- *     0x52 | confirmed | port | 13 zeros | reading */
+ *     0x52 | confirmed | port | FCtrl, or 0x0f if it is unknown or has FOpts | 12 zeros | reading */
 #include "reweave_tag.h"
 
 #include <string.h>
@@ -19,7 +19,7 @@ static void cmac_double(uint8_t block[BLOCK])
 }
 
 size_t reweave_tag_reading(uint8_t *payload, const uint8_t *reading, size_t reading_len,
-                           uint8_t port, bool confirmed, reweave_tag_aes aes, void *context)
+                           uint8_t port, bool confirmed, uint8_t fctrl, reweave_tag_aes aes, void *context)
 {
     uint8_t mac[BLOCK] = {0x52}, subkey[BLOCK] = {0};
 
@@ -27,6 +27,7 @@ size_t reweave_tag_reading(uint8_t *payload, const uint8_t *reading, size_t read
         return 0;
     mac[1] = confirmed;
     mac[2] = port;
+    mac[3] = fctrl & REWEAVE_FCTRL_UNKNOWN ? REWEAVE_FCTRL_UNKNOWN : fctrl;
     for (size_t i = 0; i < reading_len; i++) {
         if (i % BLOCK == 0 && !aes(context, mac))
             return 0;

@@ -212,11 +212,12 @@ func (c *checks) verify(now time.Duration, u *unknown) api.RefusalReason {
 	}
 	switch result := c.tryIntact(now, u.report, u.layout, u.addr); {
 	case result.OK:
-		if reason := c.whyWait(c.proof(result), u.layout, u.report); reason != api.Reason_REASON_UNSPECIFIED {
+		proof := payloadTags{c.term}.proofOfIntact(result, u.report, u.layout)
+		if reason := c.whyWait(proof, u.layout, u.report); reason != api.Reason_REASON_UNSPECIFIED {
 			return c.unverified(now, u.report, reason, entry.FollowsNothing, 0)
 		}
-		c.log.Clean(c.proof(result), u.report)
-		c.heardAt(c.proof(result).Session, u.report.Station())
+		c.log.Clean(proof, u.report)
+		c.heardAt(proof.Session, u.report.Station())
 	case result.Starved:
 		return api.RefusalReason_REFUSAL_REASON_RISK_BUDGET
 	case result.Unconfirmed && u.layout.HasOnlyMIC():
@@ -335,6 +336,7 @@ func (c *checks) try(now time.Duration, request *peerpb.Candidates, wanted func(
 
 // recover writes a candidate whose tag has held.
 func (c *checks) recover(now time.Duration, request *peerpb.Candidates, candidate *peerpb.Candidate, layout *frame.Layout, proof entry.Proof) bool {
+	proof = payloadTags{c.term}.addTo(proof, layout, candidate.Frame, request.Reports)
 	sources := c.sourcesUnder(proof, layout, candidate.Frame, request.Reports)
 	came := dating{c.term}.came(now, greatestAge(request, sources))
 	// A prediction is its meter's data, and the search may have taken another at the address for the sender.
@@ -360,6 +362,6 @@ func (t *term) sourcesUnder(p entry.Proof, layout *frame.Layout, rebuilt, search
 	}
 	m := t.shard.Sessions.At(p.Session)
 	keys := m.Keys(p.Usual)
-	sent := effects.Sent{Profile: t.shard.Sessions.Ways().ProfileOf(m, layout.SentBy(&keys), rebuilt), Version: keys.Version, PHY: layout.AppendPHYPayload(make([]byte, 0, frame.MaxSize), rebuilt, &keys, p.FCnt)}
+	sent := effects.Sent{Profile: p.Usual.ProfileOf(layout.SentBy(&keys)), Version: keys.Version, PHY: layout.AppendPHYPayload(make([]byte, 0, frame.MaxSize), rebuilt, &keys, p.FCnt)}
 	return t.sourcesOf(originalOf(sent, rebuilt), m, searched)
 }

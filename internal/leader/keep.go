@@ -183,7 +183,7 @@ func (k *keeper) lastChance(now time.Duration, h *held.Copy) {
 		}
 	default:
 		if result := k.tryIntact(now, h.Report, layout, addr); result.OK {
-			k.log.CleanHeld(k.proof(result), h.Number)
+			k.log.CleanHeld(payloadTags{k.term}.proofOfIntact(result, h.Report, layout), h.Number)
 		} else if outcome != likelyKept {
 			k.leaveToSecondPass(h.Report)
 		}

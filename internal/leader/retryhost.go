@@ -31,6 +31,10 @@ func (f forRetries) MetersAt(layout *frame.Layout, addr frame.DevAddr) ([]verify
 	return meters, f.t.proofs
 }
 
+func (f forRetries) WithPayloadTag(p entry.Proof, layout *frame.Layout, data, reports []byte) entry.Proof {
+	return payloadTags{f.t}.addTo(p, layout, data, reports)
+}
+
 func (f forRetries) Sources(p entry.Proof, layout *frame.Layout, rebuilt, searched []byte) []byte {
 	return f.t.sourcesUnder(p, layout, rebuilt, searched)
 }

@@ -112,7 +112,7 @@ func (s SecondPass) offerIntact(now time.Duration, h *held.Copy, layout *frame.L
 	}
 	if !l.keeper.noted.Has(h.Report.Frame(), meters, asTriedAgain) {
 		if result := l.tryIntact(now, h.Report, layout, addr); result.OK {
-			if p := l.proof(result); (openCounters{&l.shard}).Open(uint32(p.Session), p.FCnt) {
+			if p := (payloadTags{l.term}).proofOfIntact(result, h.Report, layout); (openCounters{&l.shard}).Open(uint32(p.Session), p.FCnt) {
 				l.step(entry.Step{Code: entry.DeliverAgain, Came: came, Proof: p, Report: h.Report})
 			}
 			return true

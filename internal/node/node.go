@@ -154,7 +154,7 @@ func (n *Node) Open() (err error) {
 	n.admin = &admin.Node{
 		ID: n.ID, Format: n.format, Process: n.Process, Logger: n.Logger,
 		Layout: n.layout, Mesh: n.mesh, Router: n.router, Peers: others, Intake: n.intake, Predictor: models, Replicas: n.replicas, SecondPass: again,
-		Days: daybook.In(n.FS, n.Dir), Memory: n.Memory, HasFleetKey: n.FleetKey != nil,
+		Days: daybook.In(n.FS, n.Dir), Memory: n.Memory, FleetKey: n.FleetKey,
 		Assessment: n.watcher.Assessment, PlacementAlerts: func() []string { return slices.Concat(placer.Alerts(), splitter.Alerts(), dropper.Alerts()) }, Describe: n.Network.Describe,
 		ReadersMissingSplits: n.feeds.ReadersMissingSplits, Forwarders: n.feeds.Forwarders, SpareMemory: n.spareMemory, MostReplicas: n.mostReplicas,
 	}

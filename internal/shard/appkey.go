@@ -141,32 +141,21 @@ func (s *State) AppKeyChanges() uint64 { return s.totals.AppKeyChanges }
 // AppKeys are the present AppSKeys of some live sessions, by their ids.
 type AppKeys map[uint64]frame.Key
 
-// AppKeysFor returns the keys that would decrypt some readings now. It gives back the profile to those that have had a tag, and come without one.
+// AppKeysFor returns the keys that would decrypt some readings now.
 func (s *State) AppKeysFor(readings []*api.Reading) AppKeys {
 	keys := AppKeys{}
 	for _, reading := range readings {
 		r, stored := s.sessions.RowOf(record.Origin{EUI: reading.GetDevEui(), Session: reading.GetSession(), Addr: frame.DevAddr(reading.GetDevAddr())})
 		if stored && s.sessions.At(r).Live() && !record.LacksAppSKey(s.sessions.At(r)) {
 			keys[reading.Session] = s.sessions.At(r).AppSKey()
-			if reading.Profile == api.Profile_PROFILE_UNSPECIFIED && hadTag(s.sessions.Ways(), s.sessions.At(r), reading) {
-				reading.Profile = api.Profile_PROFILE_CONFORMANT
-			}
 		}
 	}
 	return keys
 }
 
-// hadTag goes by the payload that was delivered. Without one it can only go by the present registration.
-func hadTag(ways sessions.Ways, m record.Session, r *api.Reading) bool {
-	readingLen := len(r.Ciphertext()) - frame.PayloadTagLen
-	if len(r.Payload) > 0 {
-		return len(r.Payload) == readingLen
-	}
-	return ways.HasTag(m, uint8(r.GetFport()), readingLen+frame.PayloadTagLen)
-}
-
 // Correct decrypts readings again, and returns those whose payloads come out otherwise, changed in place.
-func (keys AppKeys) Correct(readings []*api.Reading) *api.Corrections {
+// Under a wrong AppSKey no payload's tag has held, so it looks for those again if there is a fleet key.
+func (keys AppKeys) Correct(readings []*api.Reading, fleet *frame.FleetKey) *api.Corrections {
 	found := &api.Corrections{}
 	for _, r := range readings {
 		if frame.UsesNwkSKey(uint8(r.GetFport())) {
@@ -179,7 +168,8 @@ func (keys AppKeys) Correct(readings []*api.Reading) *api.Corrections {
 		}
 		stream, payload := (&frame.Session{Addr: frame.DevAddr(r.DevAddr), AppSKey: key}).KeyStream(uint8(r.GetFport())), bytes.Clone(r.Ciphertext())
 		stream.XOR(payload, r.Fcnt)
-		if r.Profile == api.Profile_PROFILE_CONFORMANT {
+		if r.Profile == api.Profile_PROFILE_CONFORMANT || fleet.HasAnyTag(frame.EUI64(r.DevEui), uint8(r.GetFport()), payload) {
+			r.Profile = api.Profile_PROFILE_CONFORMANT
 			payload = payload[min(frame.PayloadTagLen, len(payload)):]
 		}
 		if fingerprint := stream.Fingerprint(); !bytes.Equal(payload, r.Payload) {

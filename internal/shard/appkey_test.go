@@ -46,7 +46,7 @@ func TestReadingsUnderAWrongAppSKeyCanBeToldAndCorrected(t *testing.T) {
 				t.Errorf("%v: reading %d has the fingerprint %x, want %x", profile, i, got, fingerprintOf(key))
 			}
 		}
-		corrected := r.state.AppKeysFor(readings).Correct(readings).Readings
+		corrected := r.state.AppKeysFor(readings).Correct(readings, nil).Readings
 		if len(corrected) != 2 {
 			t.Fatalf("%v: %d corrections", profile, len(corrected))
 		}
@@ -63,7 +63,7 @@ func TestReadingsOfAnEndedSessionAreCountedAsKeyless(t *testing.T) {
 	r.put(m)
 	r.offer(r.heard(m, 0, 0))
 	r.state.lifecycle.end(m.refs())
-	if found := r.state.AppKeysFor(r.delivered()).Correct(r.delivered()); found.Keyless != 1 || len(found.Readings) != 0 {
+	if found := r.state.AppKeysFor(r.delivered()).Correct(r.delivered(), nil); found.Keyless != 1 || len(found.Readings) != 0 {
 		t.Errorf("found {%v}", found)
 	}
 }

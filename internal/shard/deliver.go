@@ -114,7 +114,7 @@ func (d *delivery) deliver(o *offer) counters.Receipt {
 	fcnt, lead := o.Frame.FCnt, int32(o.Frame.FCnt-m.Next())
 	d.phy = o.layout.AppendPHYPayload(d.phy[:0], o.data, &keys, fcnt)
 	sent := o.layout.SentBy(&keys)
-	o.PHY, o.profile = d.phy, d.sessions.Ways().ProfileOf(m, sent, o.data)
+	o.PHY, o.profile = d.phy, o.Usual.ProfileOf(sent)
 	f.EUI, f.Session, f.FCnt, f.Frame = m.EUI(), m.ID(), fcnt, o.data
 	receipt, reason := d.take(o, m)
 	if f.Reason = reason; receipt.First() {

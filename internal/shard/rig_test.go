@@ -36,6 +36,8 @@ func (f *memoryFeed) Append(record []byte) { *f = append(*f, slices.Clone(record
 
 // rig is one shard whose entries commit as soon as they are flushed.
 type rig struct {
+	fleetKey *frame.FleetKey // of the next leader
+
 	t                  rapid.TB
 	state              *State
 	leader             *leader.Alone
@@ -93,6 +95,7 @@ func (r *rig) lead() {
 		budget, sweep = verify.NewBudget(r.now-time.Hour, 1e12), time.Millisecond
 	}
 	r.leader = leader.NewAlone(r.state, r.appliedAt, r.now, leader.Settings{
+		FleetKey:     r.fleetKey,
 		KeepSettings: r.keepSettings(), Sweeping: leader.Sweeping{Sweep: sweep, ArchiveAt: r.archiveAt, Spare: r.spare},
 		Budget: budget, MaxHeld: 1000, IgnoreDrift: r.ample,
 		Noise: func(record.Report, *frame.Layout) bool { return false },

@@ -270,7 +270,7 @@ func TestAChildBeginsWithHalfOfPlainsRiskAndWithItsKeys(t *testing.T) {
 	}
 	child.put(m)
 	readings := parent.delivered()
-	if got := child.state.AppKeysFor(readings).Correct(readings).Readings; len(got) != 1 || !bytes.Equal(got[0].Payload, payload(0, 0)) {
+	if got := child.state.AppKeysFor(readings).Correct(readings, nil).Readings; len(got) != 1 || !bytes.Equal(got[0].Payload, payload(0, 0)) {
 		t.Errorf("a child corrects its parent's reading to %v", got)
 	}
 }

@@ -19,7 +19,8 @@ import (
 //
 // So the search's chances only divide the stakes, and the cap holds however wrong they are. journal/conformant-profile.md has the proof.
 //
-// The tag cannot cover what the stack puts in FCtrl and FOpts. So only the usual header is believed without the whole MIC.
+// No byte of a frame is guessed. Either the tag covers FCtrl and there are no FOpts, so that the evidence is for the
+// whole frame, or the header and the MIC are both as a station heard them, and that MIC holds.
 
 const (
 	provingBits = 52
@@ -28,9 +29,6 @@ const (
 	// purseShare is the purse's part of the searches' income. Each doubling recovers a fifth of a point more,
 	// and leaves less of the surplus that a large fleet's clean frames need.
 	purseShare = 0.4
-	// headerBits of the MIC show that a copy's flags are damaged, and were the usual ones. rarityBits
-	// suffice for flags that look usual amid damage, and the rarity of others in the fleet counts towards those.
-	headerBits, rarityBits = 16, 10
 
 	ctrlAt, foptsAt, micLen = 5, 8, 4
 )
@@ -45,8 +43,6 @@ type Readings struct {
 	Clear   []byte
 	Chances []float32
 	Early   bool // further copies may come
-	// Unusual is the share of the fleet's frames that have other flags than are usual for their meters.
-	Unusual float64
 	// Copies all have one size, which must fit a reading.
 	Copies [][]byte
 	// Evidence is infer.Evidence for those. WholeTag is the least that it gives a tag which some copy has whole.
@@ -110,46 +106,56 @@ type judge struct {
 	*Readings
 	readingLen  int
 	provingBits float64
+	claims      []claim
+	heardTags   []uint64 // of each copy, decrypted
 
 	payload, frame []byte // scratch
 }
 
-// A header is what a stack has chosen: the flags of FCtrl, and the FOpts that some copy shows.
-type header struct {
-	flags byte
-	fopts []byte
+// A claim is what the application may have known of FCtrl. Their shares of a reading's stake add up to 1.
+type claim struct {
+	ctrl  frame.FCtrl
+	share float64
 }
 
 func (j *judge) tagAt() int { return len(j.Copies[0]) - micLen - j.readingLen - frame.PayloadTagLen }
 
-func (j *judge) headerIn(heard []byte) header {
-	return header{heard[ctrlAt] >> 4, heard[foptsAt : j.tagAt()-1]}
-}
-
-func (j *judge) usualFlags() byte {
-	if j.Session.Usual.ADR {
-		return 8
+func (j *judge) begin() {
+	j.readingLen = len(j.Clear) / len(j.Chances)
+	var stream [frame.PayloadTagLen]byte
+	j.Session.KeyStream(j.Session.Usual.Port).XOR(stream[:], j.FCnt)
+	for _, heard := range j.Copies {
+		j.heardTags = append(j.heardTags, le.Uint64(heard[j.tagAt():])^le.Uint64(stream[:]))
 	}
-	return 0
+	usual, shown := (&frame.Uplink{Header: j.Session.Usual}).KnownFCtrl(), frame.FCtrl(j.Copies[0][ctrlAt]&0xf0)
+	switch {
+	case j.tagAt() > foptsAt+1:
+		j.claims = []claim{{frame.UnknownFCtrl, 1}}
+	case shown == usual:
+		j.claims = []claim{{usual, 15.0 / 16}, {frame.UnknownFCtrl, 1.0 / 16}}
+	default:
+		j.claims = []claim{{usual, 11.0 / 16}, {shown, 4.0 / 16}, {frame.UnknownFCtrl, 1.0 / 16}}
+	}
 }
 
 // send returns the frame that a stack makes of j.payload. It is valid until the next call.
-func (j *judge) send(h header) []byte {
-	u := frame.Uplink{FCnt: j.FCnt, Header: j.Session.Usual, Payload: j.payload, FOpts: h.fopts, ADRACKReq: h.flags&4 != 0, ClassB: h.flags&1 != 0}
-	u.Header.ADR, u.Header.ACK = h.flags&8 != 0, h.flags&2 != 0
+func (j *judge) send(ctrl byte, fopts []byte) []byte {
+	const adr, adrACKReq, ack, classB = 0x80, 0x40, 0x20, 0x10
+	u := frame.Uplink{FCnt: j.FCnt, Header: j.Session.Usual, Payload: j.payload, FOpts: fopts, ADRACKReq: ctrl&adrACKReq != 0, ClassB: ctrl&classB != 0}
+	u.Header.ADR, u.Header.ACK = ctrl&adr != 0, ctrl&ack != 0
 	j.frame, _ = frame.AppendPHYPayload(j.frame[:0], j.Session, u) // it is as long as a copy, and so fits
 	return j.frame
 }
 
-// fewestFlips returns how near the copies come to a frame's tag, and to its MIC.
-func (j *judge) fewestFlips(sent []byte) (tag, mic int) {
-	tagAt, micAt := j.tagAt(), len(sent)-micLen
-	tag, mic = 8*frame.PayloadTagLen, 8*micLen
+// asHeard returns the frame of j.payload with the flags and FOpts of some copy, if some copy has its MIC.
+func (j *judge) asHeard() []byte {
 	for _, heard := range j.Copies {
-		tag = min(tag, bits.OnesCount64(le.Uint64(heard[tagAt:])^le.Uint64(sent[tagAt:])))
-		mic = min(mic, bits.OnesCount32(le.Uint32(heard[micAt:])^le.Uint32(sent[micAt:])))
+		sent := j.send(heard[ctrlAt], heard[foptsAt:j.tagAt()-1])
+		if slices.ContainsFunc(j.Copies, func(c []byte) bool { return bytes.HasSuffix(c, sent[len(sent)-micLen:]) }) {
+			return sent
+		}
 	}
-	return tag, mic
+	return nil
 }
 
 // decide returns the frame that is proved, if any, and the stakes that have been lost.
@@ -157,90 +163,83 @@ func (j *judge) fewestFlips(sent []byte) (tag, mic int) {
 // Most readings that are proved have evidence to spare. So all are first judged at low stakes, and only then at their whole ones.
 func (j *judge) decide(stakes float64) (sent []byte, lost float64) {
 	const lowStakes = 16
-	j.readingLen = len(j.Clear) / len(j.Chances)
+	j.begin()
 	var total, before, wholeBefore float64 // weights: of all, of those that have failed at low stakes, and at whole ones
 	for _, chance := range j.Chances {
 		total += weightOf(chance)
 	}
-	low, whole, proved := min(stakes, lowStakes)/total, stakes/total, -1
+	low, whole := min(stakes, lowStakes)/total, stakes/total
 	for i, chance := range j.Chances {
-		weight := weightOf(chance)
-		enough := j.provingBits - math.Log2(low*weight)
-		switch evidence := j.weigh(i, enough); {
-		case evidence >= enough:
-			if sent = j.settleHeader(); sent == nil {
-				before += weight
+		for _, c := range j.claims {
+			weight := weightOf(chance) * c.share
+			phy, evidence := j.weigh(j.Clear[i*j.readingLen:][:j.readingLen], c.ctrl, low*weight)
+			switch {
+			case phy == nil:
+			case evidence >= j.provingBits-math.Log2(low*weight):
+				if phy = slices.Clone(phy); j.belied(phy, c.ctrl) {
+					return nil, low * (before + weight)
+				}
+				return phy, low * before
+			case sent == nil && evidence >= j.provingBits-math.Log2(whole*weight):
+				if phy = slices.Clone(phy); !j.belied(phy, c.ctrl) {
+					sent, wholeBefore = phy, before
+				}
 			}
-			return sent, low * before
-		case proved < 0 && evidence >= j.provingBits-math.Log2(whole*weight):
-			proved, wholeBefore = i, before
+			before += weight
 		}
-		before += weight
 	}
-	if proved >= 0 {
-		j.payload = j.TagKey.AppendPayload(j.payload[:0], j.Session.Usual, j.reading(proved))
-		if sent = j.settleHeader(); sent != nil {
-			return sent, low*total + (whole-low)*wholeBefore
-		}
+	if sent != nil {
+		return sent, low*total + (whole-low)*wholeBefore
 	}
 	return nil, stakes
 }
 
-func (j *judge) reading(i int) []byte { return j.Clear[i*j.readingLen:][:j.readingLen] }
-
-// weigh sets j.payload, and returns the evidence for it, or less if that is still enough, or far from it.
-func (j *judge) weigh(i int, enough float64) float64 {
-	// Only two wrong readings in a thousand come within mostFlips, and a right one that does not has too little evidence.
-	const mostFlips = 33
-	// The header may be wrong, and then the MIC is. So a part of the stake is on the tag alone.
+// weigh sets j.payload, and returns its frame and the evidence for that, or less if that is still enough for a stake. It returns no frame that is hopeless.
+func (j *judge) weigh(reading []byte, ctrl frame.FCtrl, stake float64) (sent []byte, evidence float64) {
+	// Few wrong tags come within mostTagFlips, and few of those within mostFlips with their MICs. A right one that does not has too little evidence.
+	const mostTagFlips, mostFlips = 24, 33
+	// A part of the stake is on the tag alone, since a MIC can be lost with no sign of that beside it.
 	const alone = 1.0 / 32
-	j.payload = j.TagKey.AppendPayload(j.payload[:0], j.Session.Usual, j.reading(i))
-	headers := append(make([]header, 0, 2), j.headerIn(j.Copies[0]))
-	if usual := (header{j.usualFlags(), headers[0].fopts}); usual.flags != headers[0].flags {
-		headers = append(headers, usual)
+	tag, tagFlips, micFlips := j.TagKey.Tag(j.Session.Usual, ctrl, reading), 8*frame.PayloadTagLen, 8*micLen
+	for _, heard := range j.heardTags {
+		tagFlips = min(tagFlips, bits.OnesCount64(heard^le.Uint64(tag[:])))
 	}
-	var ratio float64
-	for _, h := range headers {
-		sent := j.send(h)
-		if tagFlips, micFlips := j.fewestFlips(sent); tagFlips == 0 && j.WholeTag+math.Log2(alone) >= enough {
-			return enough
-		} else if tagFlips+micFlips <= mostFlips {
-			tag, mic := j.Evidence(sent)
-			ratio += math.Exp2(tag) * (alone + (1-alone)*math.Exp2(mic))
-		}
+	if tagFlips > mostTagFlips {
+		return nil, 0
 	}
-	return math.Log2(ratio / float64(len(headers)))
+	if j.payload = append(append(j.payload[:0], tag[:]...), reading...); ctrl != frame.UnknownFCtrl {
+		sent = j.send(byte(ctrl), nil)
+	} else if sent = j.asHeard(); sent == nil {
+		return nil, 0
+	}
+	if least := j.WholeTag + math.Log2(alone); tagFlips == 0 && least >= j.provingBits-math.Log2(stake) {
+		return sent, least
+	}
+	for _, heard := range j.Copies {
+		micFlips = min(micFlips, bits.OnesCount32(le.Uint32(heard[len(sent)-micLen:])^le.Uint32(sent[len(sent)-micLen:])))
+	}
+	if tagFlips+micFlips > mostFlips {
+		return nil, 0
+	}
+	ofTag, ofMIC := j.Evidence(sent)
+	if ctrl == frame.UnknownFCtrl { // each copy's header has had a try at the MIC
+		ofMIC -= math.Log2(float64(len(j.Copies)))
+	}
+	return sent, ofTag + math.Log2(alone+(1-alone)*math.Exp2(ofMIC))
 }
 
-// settleHeader returns the frame that j.payload was sent in, if the copies show that. The tag has proved the reading, so this only
-// keeps the standard frame right. Without the MIC, damage can make other flags look usual, and nothing rules that out.
-func (j *judge) settleHeader() []byte {
-	const nearFlips, rivalBits = 10, 8
-	rivalled := false
-	for _, heard := range j.Copies {
-		for other := range byte(16) {
-			h := j.headerIn(heard)
-			h.flags ^= other
-			sent := j.send(h)
-			if _, micFlips := j.fewestFlips(sent); micFlips == 0 {
-				return sent
-			} else if micFlips <= nearFlips && h.flags != j.usualFlags() && !rivalled {
-				_, mic := j.Evidence(sent)
-				rivalled = mic >= rivalBits
-			}
-		}
+// belied reports whether the copies suggest that an application was wrong about the flags of a frame, whose payload is j.payload.
+// That would be a fault of its firmware. This only keeps such a fault from showing in most frames.
+func (j *judge) belied(sent []byte, ctrl frame.FCtrl) bool {
+	const supportBits = 8
+	if ctrl == frame.UnknownFCtrl || slices.ContainsFunc(j.Copies, func(heard []byte) bool { return heard[ctrlAt]&0xf0 == byte(ctrl) }) {
+		return false
 	}
-	if rivalled || j.tagAt() > foptsAt+1 {
-		return nil
+	if _, mic := j.Evidence(sent); mic >= supportBits {
+		return false
 	}
-	sent := j.send(header{flags: j.usualFlags()})
-	if slices.ContainsFunc(j.Copies, func(heard []byte) bool { return bytes.HasPrefix(heard, sent[:j.tagAt()]) }) {
-		return sent
+	onlyFlagsDiffer := func(heard []byte) bool {
+		return bytes.HasPrefix(heard, sent[:ctrlAt]) && heard[ctrlAt]&0x0f == 0 && bytes.HasPrefix(heard[ctrlAt+1:], sent[ctrlAt+1:j.tagAt()])
 	}
-	_, mic := j.Evidence(sent)
-	looksUsual := slices.ContainsFunc(j.Copies, func(heard []byte) bool { return j.headerIn(heard).flags == j.usualFlags() })
-	if mic >= headerBits || looksUsual && max(mic, 0)-math.Log2(j.Unusual) >= rarityBits {
-		return sent
-	}
-	return nil
+	return slices.ContainsFunc(j.Copies, onlyFlagsDiffer) || j.asHeard() != nil
 }

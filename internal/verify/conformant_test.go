@@ -2,7 +2,6 @@ package verify
 
 import (
 	"bytes"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/lab/knownbug"
 	"fernmoor.example/reweave/internal/repair"
 	"fernmoor.example/reweave/internal/repair/infer"
 )
@@ -23,20 +21,29 @@ var (
 const tagAt = 9
 
 func tagged(reading []byte, changes ...func(*frame.Uplink)) []byte {
+	return taggedBy((*frame.Uplink).KnownFCtrl, reading, changes...)
+}
+
+// taggedBy is for an application that knows something of FCtrl.
+func taggedBy(knows func(*frame.Uplink) frame.FCtrl, reading []byte, changes ...func(*frame.Uplink)) []byte {
 	u := frame.Uplink{FCnt: 77, Header: tagging.Usual}
 	for _, change := range changes {
 		change(&u)
 	}
-	u.Payload = tagKey.AppendPayload(nil, u.Header, reading)
+	u.Payload = tagKey.AppendPayload(nil, u.Header, knows(&u), reading)
 	sent, _ := frame.AppendPHYPayload(nil, &tagging, u)
 	return sent
 }
+
+func knowsNothing(*frame.Uplink) frame.FCtrl { return frame.UnknownFCtrl }
+
+func acking(u *frame.Uplink) { u.Header.ACK = true }
 
 // proposing gives some readings the same chance.
 func proposing(heard []byte, readings ...[]byte) *Readings {
 	return &Readings{
 		Station: 1, Session: &tagging, TagKey: tagKey, FCnt: 77, Clear: slices.Concat(readings...), Chances: slices.Repeat([]float32{1 / float32(len(readings))}, len(readings)),
-		Unusual: 0.05, Copies: [][]byte{heard}, WholeTag: infer.WholeTagEvidence(1),
+		Copies: [][]byte{heard}, WholeTag: infer.WholeTagEvidence(1),
 		Evidence: func(sent []byte) (tag, mic float64) {
 			return infer.Evidence([]repair.Copy{{Frame: heard, SF: 8}}, sent, len(readings[0]))
 		},
@@ -54,7 +61,8 @@ func spoilt(sent []byte, from, to int) []byte {
 
 func TestWhatProvesAConformantFrame(t *testing.T) {
 	reading, other := bytes.Repeat([]byte{5}, 20), bytes.Repeat([]byte{6}, 20)
-	usual, acked := tagged(reading), tagged(reading, func(u *frame.Uplink) { u.Header.ACK = true })
+	usual, acked := tagged(reading), tagged(reading, acking)
+	unknowing, mistaken := taggedBy(knowsNothing, reading, acking), taggedBy(func(*frame.Uplink) frame.FCtrl { return 0x80 }, reading, acking)
 	commands := tagged(reading, func(u *frame.Uplink) { u.FOpts = []byte{3, 7} })
 	flagged := func(sent []byte) []byte {
 		return slices.Concat(sent[:ctrlAt], []byte{sent[ctrlAt] ^ 0x20}, sent[ctrlAt+1:])
@@ -67,11 +75,17 @@ func TestWhatProvesAConformantFrame(t *testing.T) {
 		"a damaged flag, and the MIC":         {flagged(usual), usual},
 		"a damaged flag, and most of the MIC": {spoilt(flagged(usual), -1, 0), usual},
 		"a damaged flag, and no MIC":          {spoilt(flagged(usual), -4, 0), nil},
+		"a damaged header, and no MIC":        {spoilt(spoilt(flagged(usual), 6, 8), -4, 0), usual},
 		"an unusual flag, and the MIC":        {spoilt(acked, 20, 30), acked},
-		"the same, though it looks usual":     {flagged(acked), acked},
+		"the same, though it looks usual":     {flagged(acked), nil},
 		"a hidden flag, and most of the MIC":  {spoilt(flagged(acked), -1, 0), nil},
 		"a flag hidden amid damage":           {spoilt(spoilt(flagged(acked), 6, 8), -4, 0), nil},
-		"an unusual flag, and no MIC":         {spoilt(acked, -4, 0), nil},
+		"an unusual flag, and no MIC":         {spoilt(acked, -4, 0), acked},
+		"a hidden flag, and no MIC":           {spoilt(flagged(acked), -4, 0), nil},
+		"unknown flags, and the MIC":          {spoilt(unknowing, 20, 30), unknowing},
+		"unknown flags, and most of the MIC":  {spoilt(unknowing, -1, 0), nil},
+		"mistaken flags, and no MIC":          {spoilt(mistaken, -4, 0), nil},
+		"mistaken flags amid damage":          {spoilt(mistaken, 6, 8), nil},
 		"FOpts, and the MIC":                  {spoilt(commands, 20, 30), commands},
 		"FOpts, and no MIC":                   {spoilt(commands, -4, 0), nil},
 		"forged FOpts":                        {spoilt(commands, 8, 9), nil},
@@ -134,24 +148,28 @@ func TestNoChancesRaiseTheStakesBeyondTheIncome(t *testing.T) {
 	}
 }
 
-func TestFlagsAmidDamageAreTakenForUsualInAFleetThatSetsNone(t *testing.T) {
-	reading := make([]byte, 20)
-	r := proposing(spoilt(spoilt(tagged(reading), 6, 8), -4, 0), reading)
-	r.Unusual = 1e-4
-	if got, _ := NewBudget(0, 1000).Conformant(0, r); !bytes.Equal(got, tagged(reading)) {
-		t.Errorf("got %x", got)
-	}
-}
-
-func TestAFlagThatDamageHasClearedIsRestored(t *testing.T) {
-	knownbug.Expect(t, "hidden-flag-in-a-conformant-frame", func() error {
-		reading := make([]byte, 20)
-		sent := tagged(reading, func(u *frame.Uplink) { u.Header.ACK = true })
-		heard := spoilt(sent, -4, 0)
-		heard[ctrlAt] &^= 0x20
-		if got, ok := NewBudget(0, 1000).Conformant(0, proposing(heard, reading)); ok && !bytes.Equal(got, sent) {
-			return fmt.Errorf("the standard frame is %x, and %x was sent", got, sent)
+// A station may show any flags, cut out the FOpts, and spoil the MIC.
+func TestNoHeaderThatAStationShowsGivesAFrameThatWasNotSent(t *testing.T) {
+	reading, recovered := make([]byte, 20), 0
+	for _, knows := range []func(*frame.Uplink) frame.FCtrl{(*frame.Uplink).KnownFCtrl, knowsNothing} {
+		for flags := range 32 {
+			sent := taggedBy(knows, reading, func(u *frame.Uplink) {
+				u.Header.ADR, u.ADRACKReq, u.Header.ACK, u.ClassB, u.FOpts = flags&8 != 0, flags&4 != 0, flags&2 != 0, flags&1 != 0, make([]byte, flags>>4)
+			})
+			for shown := range byte(16) {
+				for lost := range micLen + 1 {
+					heard := slices.Delete(spoilt(sent, -lost, 0), foptsAt, foptsAt+flags>>4)
+					heard[ctrlAt] = shown << 4
+					if got, ok := NewBudget(0, 1000).Conformant(0, proposing(heard, reading)); ok && !bytes.Equal(got, sent) {
+						t.Fatalf("%x gave %x, and %x was sent", heard, got, sent)
+					} else if ok {
+						recovered++
+					}
+				}
+			}
 		}
-		return nil
-	})
+	}
+	if whole := 16*(micLen+1) + 16; recovered < whole {
+		t.Errorf("%d were recovered, and %d had enough", recovered, whole)
+	}
 }

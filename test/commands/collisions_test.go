@@ -68,7 +68,8 @@ func TestCollidedFramesOfBothNewFormsReachTheNetworkServerThoughANodeDies(t *tes
 			reading := binary.LittleEndian.AppendUint32(make([]byte, 0, 40), uint32(1000*i)+fcnt)[:40]
 			u, sentAs := frame.Uplink{FCnt: fcnt, Header: m.Usual, Payload: reading, SF: 9}, m.Profile
 			if m.Profile == frame.Conformant && tagged {
-				u.Payload = keys[i].AppendPayload(nil, u.Header, reading)
+				u.Header.ACK, u.ADRACKReq = i%4 == 0, i%3 == 0
+				u.Payload = keys[i].AppendPayload(nil, u.Header, u.KnownFCtrl(), reading)
 			} else if m.Profile == frame.Conformant {
 				sentAs = frame.Plain
 			}

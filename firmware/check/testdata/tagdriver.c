@@ -1,4 +1,4 @@
-/* Reads a tag key, a port, C or - and a reading on each line, and prints the payload. */
+/* Reads a tag key, a port, C or -, FCtrl and a reading on each line, and prints the payload. */
 #include <inttypes.h>
 #include <openssl/evp.h>
 #include <stdio.h>
@@ -33,21 +33,21 @@ static size_t unhex(uint8_t *dst, const char *text)
 int main(void)
 {
     char key[33], flag[2], text[601];
-    uint8_t port, reading[300], payload[308];
+    uint8_t port, fctrl, reading[300], payload[308];
     struct platform p;
 
-    while (scanf("%32s %" SCNu8 " %1s %600s", key, &port, flag, text) == 4) {
+    while (scanf("%32s %" SCNu8 " %1s %2" SCNx8 " %600s", key, &port, flag, &fctrl, text) == 5) {
         const size_t len = unhex(reading, text);
         unhex(p.key, key);
         p.calls = p.fail_at = 0;
         memcpy(payload, reading, len); /* in place, as firmware with one buffer would */
-        const size_t n = reweave_tag_reading(payload, payload, len, port, flag[0] == 'C', aes, &p);
+        const size_t n = reweave_tag_reading(payload, payload, len, port, flag[0] == 'C', fctrl, aes, &p);
         for (size_t i = 0; i < n; i++)
             printf("%02x", payload[i]);
         puts(n == 0 ? "refused" : "");
         for (p.fail_at = p.calls; p.fail_at > 0; p.fail_at--) {
             p.calls = 0;
-            if (reweave_tag_reading(payload, reading, len, port, flag[0] == 'C', aes, &p) != 0)
+            if (reweave_tag_reading(payload, reading, len, port, flag[0] == 'C', fctrl, aes, &p) != 0)
                 return EXIT_FAILURE;
         }
     }

@@ -1391,10 +1391,8 @@ type Listing struct {
 	Fcnt      uint32                 `protobuf:"varint,3,opt,name=fcnt,proto3" json:"fcnt,omitempty"`
 	Confirmed bool                   `protobuf:"varint,4,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	// They lie end to end in the clear, likeliest first, and each has a chance.
-	Readings []byte    `protobuf:"bytes,5,opt,name=readings,proto3" json:"readings,omitempty"`
-	Chances  []float32 `protobuf:"fixed32,6,rep,packed,name=chances,proto3" json:"chances,omitempty"`
-	// The share of frames whose flags are not their meters' usual ones.
-	Unusual       float32 `protobuf:"fixed32,7,opt,name=unusual,proto3" json:"unusual,omitempty"`
+	Readings      []byte    `protobuf:"bytes,5,opt,name=readings,proto3" json:"readings,omitempty"`
+	Chances       []float32 `protobuf:"fixed32,6,rep,packed,name=chances,proto3" json:"chances,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1469,13 +1467,6 @@ func (x *Listing) GetChances() []float32 {
 		return x.Chances
 	}
 	return nil
-}
-
-func (x *Listing) GetUnusual() float32 {
-	if x != nil {
-		return x.Unusual
-	}
-	return 0
 }
 
 type Candidate struct {
@@ -2180,15 +2171,14 @@ const file_peer_proto_rawDesc = "" +
 	"\bwaited_s\x18\t \x03(\rR\awaitedS\x12\x16\n" +
 	"\x06epochs\x18\n" +
 	" \x03(\rR\x06epochs\x125\n" +
-	"\alisting\x18< \x01(\v2\x1b.reweave.control.v1.ListingR\alisting\"\xb9\x01\n" +
+	"\alisting\x18< \x01(\v2\x1b.reweave.control.v1.ListingR\alisting\"\x9f\x01\n" +
 	"\aListing\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\aR\x04addr\x12\x12\n" +
 	"\x04fcnt\x18\x03 \x01(\rR\x04fcnt\x12\x1c\n" +
 	"\tconfirmed\x18\x04 \x01(\bR\tconfirmed\x12\x1a\n" +
 	"\breadings\x18\x05 \x01(\fR\breadings\x12\x18\n" +
-	"\achances\x18\x06 \x03(\x02R\achances\x12\x18\n" +
-	"\aunusual\x18\a \x01(\x02R\aunusual\"\xd5\x01\n" +
+	"\achances\x18\x06 \x03(\x02R\achances\"\xd5\x01\n" +
 	"\tCandidate\x12\x14\n" +
 	"\x05frame\x18\x01 \x01(\fR\x05frame\x12\x16\n" +
 	"\x06likely\x18\x02 \x01(\bR\x06likely\x12\x12\n" +

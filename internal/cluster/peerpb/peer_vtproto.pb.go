@@ -1366,12 +1366,6 @@ func (m *Listing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Unusual != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Unusual))))
-		i--
-		dAtA[i] = 0x3d
-	}
 	if len(m.Chances) > 0 {
 		for iNdEx := len(m.Chances) - 1; iNdEx >= 0; iNdEx-- {
 			f1 := math.Float32bits(float32(m.Chances[iNdEx]))
@@ -2512,9 +2506,6 @@ func (m *Listing) SizeVT() (n int) {
 	}
 	if len(m.Chances) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Chances)*4)) + len(m.Chances)*4
-	}
-	if m.Unusual != 0 {
-		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6063,17 +6054,6 @@ func (m *Listing) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Chances", wireType)
 			}
-		case 7:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Unusual", wireType)
-			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.Unusual = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -96,11 +96,12 @@ func (f Fleet) Key() *frame.FleetKey {
 
 // Uplink is what a meter's application hands to its stack, for a log line that has some reading.
 func (f Fleet) Uplink(t *Transmission, s *frame.Session, reading []byte) frame.Uplink {
+	u := t.uplink(s, reading)
 	if f.Profile == frame.Conformant {
 		key := f.Key().TagKey(f.EUI(t.Meter))
-		return t.uplink(s, key.AppendPayload(nil, s.Usual, reading))
+		u.Payload = key.AppendPayload(nil, u.Header, u.KnownFCtrl(), reading)
 	}
-	return t.uplink(s, reading)
+	return u
 }
 
 func (t *Transmission) uplink(s *frame.Session, payload []byte) frame.Uplink {

@@ -145,6 +145,7 @@ func (k *rounds) offer(f keptFrame, p entry.Proof) bool {
 		k.savings.noteProven(nameOf(f.report))
 		return false
 	}
+	p = k.leader.WithPayloadTag(p, k.layoutOf(f.report), f.report.Frame(), f.reports())
 	if len(f.sources) > 0 {
 		f.sources = k.leader.Sources(p, k.layoutOf(f.report), f.report.Frame(), f.sources)
 	}

@@ -71,6 +71,8 @@ type Leader interface {
 	MetersAt(*frame.Layout, frame.DevAddr) ([]verify.Meter, []entry.Proof)
 	// NoteMIC says that a frame has borne no more than a session's MIC, as it would under another AppSKey.
 	NoteMIC(entry.Proof, record.Report)
+	// WithPayloadTag adds to a frame's proof whether its payload begins with a conformant meter's tag.
+	WithPayloadTag(p entry.Proof, layout *frame.Layout, data, reports []byte) entry.Proof
 	// Sources returns those of the searched reports that are copies of a rebuilt frame whose tag has held.
 	Sources(p entry.Proof, layout *frame.Layout, rebuilt, searched []byte) []byte
 }

@@ -28,8 +28,8 @@ type Node struct {
 	Format  *frame.Format
 	Process loop.Process
 	Logger  *slog.Logger
-	// HasFleetKey says that the node can check the tags of conformant meters.
-	HasFleetKey bool
+	// FleetKey, unless it is nil, checks the tags of conformant meters.
+	FleetKey *frame.FleetKey
 
 	Layout     *layout.Layout
 	Mesh       *mesh.Mesh

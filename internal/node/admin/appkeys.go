@@ -65,5 +65,5 @@ func (p PeerService) DecryptAgain(ctx context.Context, r *api.CorrectReadingsReq
 	if err != nil {
 		return nil, err
 	}
-	return keys.Correct(r.Readings), nil
+	return keys.Correct(r.Readings, p.FleetKey), nil
 }

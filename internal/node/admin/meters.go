@@ -103,7 +103,7 @@ func (s Service) checkConformant(m *api.Meter) error {
 	refusal := func(code codes.Code, why string) error {
 		return status.Errorf(code, "meter %s: %s", frame.EUI64(m.DevEui), why)
 	}
-	if !s.HasFleetKey {
+	if s.FleetKey == nil {
 		return refusal(codes.FailedPrecondition, "the profile conformant needs every node to be started with --fleet-key")
 	}
 	lacksAppSKey := func(f *api.UplinkFormat) bool { return frame.UsesNwkSKey(uint8(f.GetFport())) }

@@ -32,7 +32,7 @@ func (w *Worker) searchConformant(who trellis.Identity) {
 	w.request.Early, w.likely = effort == repair.Quick, true
 	w.request.Listing = &peerpb.Listing{
 		Session: m.Session, Addr: uint32(m.Addr), Fcnt: m.FCnt, Confirmed: who.Listens,
-		Readings: listing.Readings, Chances: listing.Chances, Unusual: w.lore.Load().UnusualFlags(),
+		Readings: listing.Readings, Chances: listing.Chances,
 	}
 	if m.Model != nil {
 		w.request.ExpectedSession, w.request.ExpectedNext, w.request.Expected = m.Session, m.FCnt+1, w.searcher.Expected()

@@ -14,9 +14,6 @@ type Lore struct {
 	fopts [mostFOpts + 1][]bytePrior
 }
 
-// UnusualFlags returns the share of frames that have any flag but the ADR bit of their meter's registration.
-func (l *Lore) UnusualFlags() float32 { return sum(l.flags[1:]) + l.unusual[adrField] }
-
 const (
 	typeField = iota
 	adrField

@@ -18,7 +18,7 @@ import (
 //
 //	flags: | confirmed | ADR | frame.Form (3 bits) | version 2 | full | spread |
 //
-// Both of the last two stand for full in version 3.
+// Both of the last two stand for full in version 3. A standard frame has a PayloadTag in place of the form.
 type Usual [2]byte
 
 // The flags of a Usual.
@@ -58,6 +58,37 @@ func (u Usual) In(p frame.Profile, form frame.Form) Usual {
 	default:
 	}
 	return u
+}
+
+// PayloadTag is what a leader has found at the start of a standard frame's payload. It is 0 for a meter that is not conformant, as all are before level 7.
+type PayloadTag uint8
+
+// A payload with neither of these has no tag.
+const (
+	TagHolds PayloadTag = 1 + iota
+	TagInDoubt
+)
+
+// WithPayloadTag returns it for a standard frame.
+func (u Usual) WithPayloadTag(tag PayloadTag) Usual {
+	u[0] = u[0]&^(7<<usualFormShift) | byte(tag)<<usualFormShift
+	return u
+}
+
+// PayloadTag undoes WithPayloadTag, for a frame of some layout.
+func (u Usual) PayloadTag(layout *frame.Layout) PayloadTag {
+	if !layout.IsStandard() {
+		return 0
+	}
+	return PayloadTag(u[0] >> usualFormShift & 7)
+}
+
+// ProfileOf returns the profile of a verified frame that was sent in some layout.
+func (u Usual) ProfileOf(sent *frame.Layout) frame.Profile {
+	if u.PayloadTag(sent) == TagHolds {
+		return frame.Conformant
+	}
+	return sent.Profile()
 }
 
 // InVersion returns it for frames of a version. Its profile must have been given, since only full has a version 3 of its own.

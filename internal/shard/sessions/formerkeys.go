@@ -67,9 +67,10 @@ func (v *View) KeyOf(r table.Row, fcnt uint32, reports []byte) *frame.Key {
 	return &present
 }
 
-// LacksKey reports whether a verified frame, whose counter is open, must wait until its AppSKey is known.
+// LacksKey reports whether a verified frame, whose counter is open, must wait until its AppSKey is known, or the key of its payload's tag.
 func (v *View) LacksKey(r table.Row, usual record.Usual, fcnt uint32, layout *frame.Layout, reports []byte) bool {
-	return len(v.formerKeys[r]) > 0 && !ProvesAppSKey(layout, new(v.At(r).Keys(usual))) && v.KeyOf(r, fcnt, reports) == nil
+	return usual.PayloadTag(layout) == record.TagInDoubt ||
+		len(v.formerKeys[r]) > 0 && !ProvesAppSKey(layout, new(v.At(r).Keys(usual))) && v.KeyOf(r, fcnt, reports) == nil
 }
 
 func (f *FormerKey) isNote(present frame.Key) bool { return f.Doubted && f.AppSKey == present }

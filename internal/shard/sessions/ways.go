@@ -44,19 +44,8 @@ func (s Ways) HeaderFor(m record.Session, readingLen int) (record.Usual, bool) {
 	return record.Usual{}, false
 }
 
-// ProfileOf returns the profile in which a session has sent a verified frame of some layout.
-func (s Ways) ProfileOf(m record.Session, sent *frame.Layout, data []byte) frame.Profile {
-	if m.Profile() == frame.Conformant && sent.IsStandard() {
-		if u, _ := frame.SplitPHYPayload(data, 0); s.HasTag(m, u.Header.Port, len(u.Payload)) {
-			return frame.Conformant
-		}
-	}
-	return sent.Profile()
-}
-
-// HasTag reports whether a payload begins with the conformant profile's tag. Only the registration tells: it has a registered
-// port, and is a tag longer than that format's reading. Replicas have no tag key, and all must give the same reading.
-func (s Ways) HasTag(m record.Session, port uint8, payloadLen int) bool {
+// ExpectsTag reports whether a payload should begin with the conformant profile's tag: it has a registered port, and is a tag longer than that format's reading.
+func (s Ways) ExpectsTag(m record.Session, port uint8, payloadLen int) bool {
 	usual, ok := s.HeaderFor(m, payloadLen-frame.PayloadTagLen)
 	return ok && m.Profile() == frame.Conformant && usual.Header().Port == port
 }

@@ -1,7 +1,6 @@
 package evidence
 
 import (
-	"bytes"
 	"errors"
 
 	"fernmoor.example/reweave/api"
@@ -33,7 +32,7 @@ func heardBits(r *api.Reading, s *frame.Session, key *frame.TagKey) (int, error)
 		return int(mic), nil
 	}
 	sent := frame.Default().Layout(frame.Plain).Decrypt(nil, r.RebuiltFrame, s, r.Fcnt)
-	if !bytes.Equal(sent.Payload, key.AppendPayload(nil, sent.Header, r.Payload)) {
+	if !key.HasTag(&sent) {
 		return 0, errors.New("the MIC matches, but not the payload's tag: the tag key is not this meter's")
 	} else if tag+mic < leastHeard {
 		return 0, errors.New("the copies do not bear out the frame's tag: the row has been changed")

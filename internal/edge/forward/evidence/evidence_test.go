@@ -97,7 +97,7 @@ func FuzzCheck(f *testing.F) {
 func TestAConformantFrameIsProvedByItsCopies(t *testing.T) {
 	s, key := frame.Session{Addr: 7, NwkSKey: frame.Key{1}, AppSKey: frame.Key{2}, Usual: frame.Header{Port: 3}}, &frame.TagKey{Key: frame.Key{3}}
 	row := func(reading, heard []byte) *api.Reading {
-		phy, _ := frame.AppendPHYPayload(nil, &s, frame.Uplink{Header: s.Usual, Payload: key.AppendPayload(nil, s.Usual, reading)})
+		phy, _ := frame.AppendPHYPayload(nil, &s, frame.Uplink{Header: s.Usual, Payload: key.AppendPayload(nil, s.Usual, 0, reading)})
 		if heard == nil { // a collision has taken its end
 			heard = append(phy[:20:20], "xxxxxxxxxxxxx"...)
 		}
