@@ -94,8 +94,9 @@ var errSeen = errors.New("the end of the feed has been seen")
 
 // look notes where the stream's shards end, and returns a cursor near there for each.
 func (s stream) look(ctx context.Context, times *timetables) (client.Cursors, error) {
-	cursors := client.Cursors{}
-	err := s.read(ctx, s.options, func(b batch) error {
+	cursors, options := client.Cursors{}, s.options
+	options.Stations = options.Stations[:min(1, len(options.Stations))] // it wants no record, and a node sorts and logs the list
+	err := s.read(ctx, options, func(b batch) error {
 		times.of(b.shard).note(b.end, time.Now())
 		if cursors[b.shard] = b.next; b.shard == s.options.Shards[0] { // which comes after its descendants
 			return errSeen

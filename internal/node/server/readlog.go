@@ -23,10 +23,10 @@ import (
 type loggedRead struct {
 	grpc.ServerStream
 	log *slog.Logger // which names the call and the caller
-	// request is nil until it has come, and begun is set once the stream has been accepted.
-	request any
-	begun   bool
-	sent    map[uint32]*api.Span
+	// request is nil until it has come. begun is set with the first line, which may be after the stream has been accepted.
+	request         any
+	accepted, begun bool
+	sent            map[uint32]*api.Span
 	// offsets is how many the sent batches have covered. It leaves out jumps, and includes what a filter passed over.
 	offsets uint64
 }
@@ -37,7 +37,7 @@ func logRead(log *slog.Logger, method string, s grpc.ServerStream, run func(grpc
 	err := run(r)
 	if code := status.Code(err); !r.begun {
 		// Clients repeat these two as fast as they can, and have been given nothing.
-		if code != codes.Unavailable && code != codes.Canceled {
+		if !r.accepted && code != codes.Unavailable && code != codes.Canceled {
 			r.log.Info("read refused", "outcome", code.String(), "asked", startsOf(r.request))
 		}
 		return err
@@ -60,19 +60,29 @@ func (r *loggedRead) RecvMsg(request any) error {
 
 // SendMsg counts a batch even if sending fails, since the caller may have got it.
 func (r *loggedRead) SendMsg(m any) error {
-	if !r.begun {
+	var shard uint32
+	var from, to uint64
+	if b, ok := m.(feedserver.Batch); ok {
+		shard, from, to = b.Offsets()
+	}
+	if r.accepted = true; !r.begun && (from < to || !onlyFromNewest(r.request)) {
 		r.begun = true
 		r.log.Info("read began", "asked", startsOf(r.request))
 	}
-	if b, ok := m.(feedserver.Batch); ok {
-		if shard, from, to := b.Offsets(); from < to {
-			if r.sent[shard] == nil {
-				r.sent[shard] = &api.Span{Shard: shard, From: from}
-			}
-			r.sent[shard].To, r.offsets = to, r.offsets+to-from
+	if from < to {
+		if r.sent[shard] == nil {
+			r.sent[shard] = &api.Span{Shard: shard, From: from}
 		}
+		r.sent[shard].To, r.offsets = to, r.offsets+to-from
 	}
 	return r.ServerStream.SendMsg(m)
+}
+
+// onlyFromNewest holds for the request by which a monitor learns where feeds end. It may
+// come for every shard each second, and it has read nobody's data until a record follows.
+func onlyFromNewest(request any) bool {
+	r, ok := request.(*api.ReadRequest)
+	return ok && len(r.Cursors) == 0 && len(r.ShardsFromOldest) == 0
 }
 
 func spanText(s *api.Span) string {
