@@ -47,14 +47,14 @@ func (r *run) hasOthersMeters(ctx context.Context) (bool, error) {
 	return others > 0, nil
 }
 
-// awaitImportsPasses keeps a large import's sweep out of the CPU that the run measures. Busy nodes put that off until
-// the earlier readings are in, and it then reads all of their verdicts. A small import's takes under a second.
+// awaitImportsPasses keeps an import's sweep out of the CPU that the run measures. Busy nodes put that off until the
+// earlier readings are in, and it then reads all of their verdicts, which is a tenth of a short run. A tiny import's is not worth a wait.
 func (r *run) awaitImportsPasses(ctx context.Context) error {
-	const largeImport = 1_000_000
-	if r.result.Registered < largeImport || !r.StartAt.IsZero() {
+	const tinyImport = 50_000
+	if r.Passes == 0 || r.result.Registered <= tinyImport || !r.StartAt.IsZero() {
 		return nil
 	}
-	_, err := r.awaitPasses(ctx, r.Passes, "the new meters'", func(*api.NodeStatus) bool { return true })
+	_, err := r.awaitPasses(ctx, max(r.Passes, time.Minute), "the new meters'", func(*api.NodeStatus) bool { return true })
 	return err
 }
 
