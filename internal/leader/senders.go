@@ -114,7 +114,7 @@ func (s *searches) appendPlainSenders(senders []infer.Sender, addr frame.NwkAddr
 			}
 		}
 		ways := s.shard.Sessions.Ways()
-		for readingLen := range s.shard.Traces.Lengths(r) {
+		for _, readingLen := range s.shard.Traces.AppendLengths(make([]int, 0, 8), r) {
 			if _, registered := ways.HeaderFor(m, readingLen); !registered {
 				usual := m.Usual().Header()
 				usual.Port = trellis.UnknownPort

@@ -115,7 +115,7 @@ func TestAnUnmodifiedMeterHasTracesForTheFirstLengthsThatItSends(t *testing.T) {
 		r.offer(&api.Report{Frame: data, Crc: api.RadioCRC_RADIO_CRC_GOOD})
 	}
 	r.elect()
-	if got, want := slices.Sorted(r.state.traces.Lengths(0)), []int{11, 12, 13, frame.DefaultReadingLen, 50}; !slices.Equal(got, want) {
+	if got, want := slices.Sorted(slices.Values(r.state.traces.AppendLengths(nil, 0))), []int{11, 12, 13, frame.DefaultReadingLen, 50}; !slices.Equal(got, want) {
 		t.Errorf("it has traces for %v, want %v", got, want)
 	}
 }

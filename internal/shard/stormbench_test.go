@@ -181,10 +181,12 @@ func BenchmarkStorm(b *testing.B) {
 				}
 				l.state, logs = nil, append(logs, l)
 			}
-			best := time.Hour
+			best, all := time.Hour, time.Duration(0)
 			for b.Loop() {
-				best = min(best, followStorm(b, logs, learner))
+				took := followStorm(b, logs, learner)
+				best, all = min(best, took), all+took
 			}
+			b.ReportMetric(float64(all)/float64(b.N)/(shards*readings), "mean-ns/reading")
 			b.ReportMetric(0, "ns/op")
 			b.ReportMetric(float64(best)/(shards*readings), "ns/reading")
 		})

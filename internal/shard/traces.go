@@ -42,14 +42,11 @@ func (d memory) belongsInTrace(r table.Row, m record.Session, u *frame.Uplink, k
 	if frame.UsesNwkSKey(u.Header.Port) {
 		return false
 	}
-	room := 1 + sessions.MaxOtherFormats
-	for readingLen := range d.traces.Lengths(r) {
-		if room--; readingLen == kind.Len {
-			return true
-		}
+	if _, has := d.traces.Find(r, kind.Len); has {
+		return true
 	}
 	_, registered := d.sessions.Ways().HeaderFor(m, kind.Len)
-	return room > 0 || registered
+	return registered || len(d.traces.AppendLengths(make([]int, 0, 8), r)) <= sessions.MaxOtherFormats
 }
 
 // forget erases a session's trace.

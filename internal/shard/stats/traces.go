@@ -2,7 +2,6 @@ package stats
 
 import (
 	"fmt"
-	"iter"
 	"slices"
 
 	"fernmoor.example/reweave/frame"
@@ -81,28 +80,29 @@ func (ts *TraceView) Find(session table.Row, readingLen int) (_ TracePlace, foun
 	return TracePlace{}, false
 }
 
-// Lengths yields those for which a session has a trace.
-func (ts *TraceView) Lengths(session table.Row) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for i, readingLen := range ts.lengths {
-			if i == 0 && int(session) < ts.tables[0].Rows() {
-				readingLen = ts.tables[0].At(session)[0]
-			}
-			if p, found := ts.Find(session, int(readingLen)); found && readingLen > 0 && p.index == i && !yield(int(readingLen)) {
-				return
-			}
+// AppendLengths appends those for which a session has a trace. An iterator would
+// put its loop's variables on the heap in each package that does not import this one.
+func (ts *TraceView) AppendLengths(lengths []int, session table.Row) []int {
+	for i, readingLen := range ts.lengths {
+		if i == 0 && int(session) < ts.tables[0].Rows() {
+			readingLen = ts.tables[0].At(session)[0]
+		}
+		if p, found := ts.Find(session, int(readingLen)); found && readingLen > 0 && p.index == i {
+			lengths = append(lengths, int(readingLen))
 		}
 	}
+	return lengths
 }
 
 // First returns a session's trace in the first table that has one, or nil. It is valid for as long as At's.
 func (ts *TraceView) First(session table.Row) record.Trace {
-	for readingLen := range ts.Lengths(session) {
-		p, _ := ts.Find(session, readingLen)
-		trace, _, _ := ts.At(p)
-		return trace
+	lengths := ts.AppendLengths(make([]int, 0, 8), session)
+	if len(lengths) == 0 {
+		return nil
 	}
-	return nil
+	p, _ := ts.Find(session, lengths[0])
+	trace, _, _ := ts.At(p)
+	return trace
 }
 
 // MakeRoom gives a session its row of the first table. That is done as it is registered: left to the first readings,
