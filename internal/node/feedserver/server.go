@@ -84,6 +84,7 @@ type Server struct {
 	beats            [64]beat
 	applied          atomic.Uint64 // a bit for each of those
 	catchingUp       loop.Lock
+	heartbeats       heartbeats
 	chases           chases
 	sending, windows budget
 	earlier          earlierReaders

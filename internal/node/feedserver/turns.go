@@ -33,7 +33,6 @@ func (f *follower) noteProgress() {
 }
 
 // fillInTurn is fill. It leaves the batch empty rather than let a stream that waits for spare time miss its heartbeat, and then reports that one is due.
-// Those fall at round times, so that a stream's shards share one write: hundreds of consumers may be waiting.
 func (f *follower) fillInTurn(ctx context.Context, b *batch, size int, limit uint64) (due bool, err error) {
 	s, behind := f.server, f.isBehind()
 	defer f.noteProgress()
@@ -46,7 +45,7 @@ func (f *follower) fillInTurn(ctx context.Context, b *batch, size int, limit uin
 	case waits:
 		patience := loop.Forever
 		if !f.replay { // which has no heartbeats
-			patience = f.sentAt.Truncate(timing.FeedHeartbeat) + timing.FeedHeartbeat - s.now()
+			patience = s.heartbeats.next(ctx, s.now(), f.sentAt) - s.now()
 		}
 		turn, taken := s.cfg.Spare.TakeWithin(ctx, admit.Reader, patience)
 		if !taken {
