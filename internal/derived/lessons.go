@@ -105,6 +105,7 @@ func (t *teacher) Traced(u *effects.Traced) {
 			OpenBelow: u.FCnt > 0 && shard.IsOpen(u.Row, u.FCnt-1), OpenAbove: shard.IsOpen(u.Row, u.FCnt+1), Clock: shard.Clock(), Sessions: shard.Sessions.Used(),
 		}
 		if !l.Overtaken {
+			reading.BesideBacklog = t.holdsLateCopy()
 			l.BeforeStays = t.bookmarks.Leave(&reading, l.Before)
 		} else {
 			t.filled = append(append(t.filled[:0], u.Before...), u.After...) // the shard's own trace must not change
@@ -118,6 +119,18 @@ func (t *teacher) Traced(u *effects.Traced) {
 	if t.teach(u.Kind, m, u.FCnt, l); l.AfterEnds && !l.BeforeStays {
 		t.enterAgain(u.Kind, m, u.FCnt+1, u.After)
 	}
+}
+
+// holdsLateCopy tells of a backlog from its first second. Stations replay it in the order in which meters send, so
+// a live reading may not overtake any of it until a large part of the fleet has sent one.
+func (t *teacher) holdsLateCopy() bool {
+	const newest = 16
+	for c := range t.shard.Held.From(max(t.shard.Held.End(), newest) - newest) {
+		if c.Report.Late() {
+			return true
+		}
+	}
+	return false
 }
 
 // Inherited implements effects.Observer.

@@ -166,6 +166,25 @@ func TestAFollowerHasTheBookmarksAndNoImageDoes(t *testing.T) {
 	}
 }
 
+func TestAShortOutageLeavesBookmarksBeforeAnyReadingIsOvertaken(t *testing.T) {
+	for _, backlog := range []bool{false, true} {
+		r, m, stranger := newRig(t), newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
+		r.put(m)
+		derived.Of(r.state).SetLearner(new(lessonList))
+		r.offer(r.heard(m, 0, 0))
+		other := record.Report(record.AppendReport(nil, damaged(r.heard(stranger, 0, 0)), 1, 0))
+		if backlog {
+			other.MarkLate()
+		}
+		r.leader.Admit(r.now, mustTake, other)
+		r.commit()
+		r.offer(r.heard(m, 2, 0))
+		if count := derived.Of(r.state).Bookmarks().Count(); (count == 1) != backlog {
+			t.Errorf("with a backlog (%v), there are %d", backlog, count)
+		}
+	}
+}
+
 // A rejoining fleet outgrows the index of senders several times before its second pass.
 func TestARefillEntersTheBookmarksToo(t *testing.T) {
 	r := newRig(t)

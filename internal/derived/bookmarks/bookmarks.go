@@ -114,6 +114,8 @@ type Reading struct {
 	Payload []byte
 	// Backlog says that it has been overtaken, or has waited for its keys.
 	Backlog bool
+	// BesideBacklog says that other reports of the shard's come late.
+	BesideBacklog bool
 	// OpenBelow and OpenAbove are of the counters beside it.
 	OpenBelow, OpenAbove bool
 	Clock                time.Duration
@@ -132,7 +134,7 @@ func (s *Shelf) Leave(r *Reading, before record.Trace) bool {
 }
 
 func (s *Shelf) note(r *Reading) {
-	if r.Backlog {
+	if r.Backlog || r.BesideBacklog {
 		s.backlogUntil = r.Clock + backlogLasts
 	}
 }
