@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"fmt"
 	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -84,6 +85,7 @@ func NewFormat(readingLen int) (*Format, error) {
 		return nil, err
 	}
 	f.layouts[Spread] = newSlotted(f.layouts[Lean], Spread, spreadSlot)
+	f.full.parts = make([][MaxFill + 1]atomic.Pointer[Layout], readingLen+1)
 	f.full.whole = sync.OnceValue(func() *Layout {
 		return pairVersions(newSlotted(f.layouts[Lean], Full, fullSlot), newSlotted(f.layouts[Lean], Full, earlySlot))
 	})

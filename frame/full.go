@@ -20,7 +20,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"slices"
-	"sync"
+	"sync/atomic"
 )
 
 // Form says how the cargo of a full frame is to be read. Forms 0 to MaxFill
@@ -83,7 +83,7 @@ func FormOf(size, readingLen int) (_ Form, ok bool) {
 type fullLayouts struct {
 	// whole takes all of the cargo for the reading.
 	whole    func() *Layout
-	parts    sync.Map // by cargoSplit
+	parts    [][MaxFill + 1]atomic.Pointer[Layout] // by the fields of a cargoSplit
 	signings signings
 }
 
@@ -98,15 +98,14 @@ func FullLayout(size, readingLen, checkBytes int) *Layout {
 	if f == nil || readingLen < 1 || checkBytes < 0 || checkBytes > MaxFill || readingLen+checkBytes > f.readingLen {
 		return nil
 	}
-	split := cargoSplit{readingLen, checkBytes}
-	l, ok := f.full.parts.Load(split)
-	if !ok {
+	split, part := cargoSplit{readingLen, checkBytes}, &f.full.parts[readingLen][checkBytes]
+	if part.Load() == nil {
 		late := f.full.whole().split(split)
 		early := *late // it has the same equations
 		early.divide(f.full.whole().twin, split)
-		l, _ = f.full.parts.LoadOrStore(split, pairVersions(late, &early))
+		part.CompareAndSwap(nil, pairVersions(late, &early))
 	}
-	return l.(*Layout)
+	return part.Load()
 }
 
 // CheckBytes returns how many of those a full layout takes its frames to end with. Other layouts have none.

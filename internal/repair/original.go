@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
-	"sync"
+	"sync/atomic"
 
 	"fernmoor.example/reweave/frame"
 )
@@ -221,11 +221,16 @@ type fields struct {
 	tagBefore   [frame.MaxSize + 1]uint16 // how many of tag's lie before each byte
 }
 
-var fieldsByLayout sync.Map
+// knownFields goes by size, profile, and whether the version is early. The layout of an Original depends on no more.
+var knownFields [frame.MaxSize + 1][frame.Conformant + 1][2]atomic.Pointer[fields]
 
 func fieldsOf(l *frame.Layout) *fields {
-	if f, ok := fieldsByLayout.Load(l); ok {
-		return f.(*fields)
+	known := &knownFields[l.Size()][l.Profile()][0]
+	if l.IsEarly() {
+		known = &knownFields[l.Size()][l.Profile()][1]
+	}
+	if f := known.Load(); f != nil {
+		return f
 	}
 	f, inTag := new(fields), l.Profile() == frame.Spread || l.Profile() == frame.Full
 	for i := range 8 * (l.Size() - 1) { // the last byte has the address prefix
@@ -240,7 +245,7 @@ func fieldsOf(l *frame.Layout) *fields {
 	for i, counted := range f.tag {
 		f.tagBefore[i+1] = f.tagBefore[i] + uint16(onesIn[counted])
 	}
-	fieldsByLayout.Store(l, f)
+	known.Store(f)
 	return f
 }
 

@@ -61,8 +61,8 @@ type wantedCopy struct {
 	age    record.Age
 }
 
-// parseWanted returns a list's copies, up to any that is malformed, and its shards if it names any.
-func parseWanted(list []byte) (copies []wantedCopy, shards shardSet) {
+// parseWanted appends a list's copies, up to any that is malformed, and returns its shards if it names any.
+func parseWanted(copies []wantedCopy, list []byte) ([]wantedCopy, shardSet) {
 	for le := binary.LittleEndian; len(list) >= wantedHeader; {
 		size := int(le.Uint16(list[12:]))
 		if size == listEnd {
@@ -108,7 +108,7 @@ func (s *Searcher) SendWanted() {
 
 // HearWanted refers each copy of a peer's list to any shard, of those asked about, that has delivered its frame or expects it.
 func (s *Searcher) HearWanted(list []byte) {
-	copies, shards := parseWanted(list)
+	copies, shards := parseWanted(make([]wantedCopy, 0, 8*lookUpAtOnce), list)
 	asked := shards.has
 	if shards == nil {
 		asked = s.node.Router.Leads

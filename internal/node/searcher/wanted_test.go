@@ -28,7 +28,7 @@ func TestAListThatIsCutShortGivesItsWholeCopies(t *testing.T) {
 		if size == end+wantedHeader+len(reports[whole])+wantedAge {
 			whole, end = whole+1, size
 		}
-		copies, _ := parseWanted(list[:size])
+		copies, _ := parseWanted(nil, list[:size])
 		if len(copies) != whole {
 			t.Fatalf("%d bytes give %d copies, want %d", size, len(copies), whole)
 		}
@@ -42,13 +42,13 @@ func TestAListThatIsCutShortGivesItsWholeCopies(t *testing.T) {
 
 func TestAListNamesItsShardsUnlessItIsOfTheLastRelease(t *testing.T) {
 	list, _ := listOf(55, 64)
-	if _, shards := parseWanted(list); shards != nil {
+	if _, shards := parseWanted(nil, list); shards != nil {
 		t.Errorf("a list with no end names %v", shards)
 	}
 	var asked shardSet
 	asked.add(3)
 	asked.add(1000)
-	copies, shards := parseWanted(appendEnd(list, asked))
+	copies, shards := parseWanted(nil, appendEnd(list, asked))
 	if len(copies) != 2 || !shards.has(3) || !shards.has(1000) || shards.has(4) || shards.has(5000) {
 		t.Errorf("it has %d copies, and the shards %x", len(copies), shards)
 	}
@@ -61,7 +61,7 @@ func FuzzWanted(f *testing.F) {
 	f.Add(appendEnd(list, shardSet{5}))
 	index, delivered, format := predict.NewIndex(), arrivals.New(), frame.Default()
 	f.Fuzz(func(t *testing.T, list []byte) {
-		copies, shards := parseWanted(list)
+		copies, shards := parseWanted(nil, list)
 		shards.has(len(list))
 		for _, c := range copies {
 			if found := search.Addresses(index, frame.Lengths{format.ReadingLen()}, arrivals.AllStyles, c.report, false); len(found) > 0 {
