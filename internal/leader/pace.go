@@ -72,6 +72,9 @@ func (s *searches) want(r *SearchRequest) {
 // passOn passes on the copies that have waited, each with the others at its address.
 func (s *searches) passOn(clock time.Duration) {
 	pace := s.pace()
+	if s.glimpses.waiting {
+		s.unglimpsedBefore = s.shard.Held.End() + uint64(len(s.holding))
+	}
 	s.teaching, s.glimpses.waiting = pace.teaches(), pace.Choosy
 	for left := mostPassedOn; left > 0 && len(s.postponed) > 0 && s.postponed[0].Since <= clock-pace.Wait; left-- {
 		if left%table.WarmBatch == 0 {
@@ -102,7 +105,7 @@ func (s *searches) passOnOne(first *SearchRequest, pace Pace, clock time.Duratio
 		} else {
 			s.lookUp(first, LookHere, clock)
 		}
-	case first.isPostponed() && pace.Choosy && s.glimpses.mendHeld(clock-s.skew, first):
+	case first.isPostponed() && (pace.Choosy || first.Number < s.unglimpsedBefore) && s.glimpses.mendHeld(clock-s.skew, first):
 		for r := first; r != nil; r = r.next { // the entry will explain them
 			if r.addr == first.addr && r.isPostponed() && r.Finding() == nil {
 				r.passage = awaitingAnswer

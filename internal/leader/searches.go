@@ -84,15 +84,17 @@ func (s *searches) explain(r *SearchRequest, f *record.Finding) {
 // the search, or at last the one that it was stored with.
 type searches struct {
 	*term
-	keeper    *keeper
-	glimpses  *glimpses
-	since     time.Duration // when the term began, on the shard's clock
-	givenUp   uint64        // the copies before this number have been
-	requests  requestIndex
-	postponed []*SearchRequest // oldest first
-	lobby     lobby
-	teaching  bool // as of the last Pace
-	passes    passUpkeep
+	keeper   *keeper
+	glimpses *glimpses
+	since    time.Duration // when the term began, on the shard's clock
+	givenUp  uint64        // the copies before this number have been
+	// unglimpsedBefore is past each copy that was held while glimpses waited. It is owed its own, though the pace has eased since.
+	unglimpsedBefore uint64
+	requests         requestIndex
+	postponed        []*SearchRequest // oldest first
+	lobby            lobby
+	teaching         bool // as of the last Pace
+	passes           passUpkeep
 }
 
 func (s *searches) resume(t *term, keeper *keeper, glimpses *glimpses, now time.Duration) {

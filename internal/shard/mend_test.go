@@ -102,3 +102,20 @@ func TestAPressedLeaderMendsOnlyWhatSiblingsLeaveUnexplained(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyThatWaitedIsStillGlimpsedOnceThePaceHasEased(t *testing.T) {
+	r, crowd := newCrowd(t)
+	pace := leader.Pace{Wait: timing.SiblingsCome, Choosy: true}
+	r.leader.Pace = func() leader.Pace { return pace }
+	r.commit()
+	s, before := &crowd[3].session, len(r.delivered())
+	sent, _, _ := frame.Default().Encode(nil, s, frame.Uplink{FCnt: 101, Header: s.Usual, Payload: payload(100, 0)})
+	r.offer(damaged(&api.Report{Frame: sent, DataRate: 9}))
+	pace = leader.Pace{}
+	for range 3 {
+		r.wait(timing.SiblingsCome)
+	}
+	if got := len(r.delivered()) - before; got != 1 || len(r.searches) > 0 {
+		t.Errorf("%d readings were delivered, and %d copies searched", got, len(r.searches))
+	}
+}
