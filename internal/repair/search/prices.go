@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"fernmoor.example/reweave/internal/base/admit"
 )
 
 // Nearly every copy that shows no sender is noise, but which of them are not depends on the fleet and on the day: history knows
@@ -14,8 +16,8 @@ import (
 const (
 	// reward is what a reading is worth. A class that goes without searches loses at most one for each reward that it saves.
 	reward = 50_000_000
-	// earlyReward is what it is worth to have a reading a third of a second sooner. An early search pays if one in three succeeds.
-	earlyReward = 600_000
+	// earlyReward is what it is worth to have a reading a third of a second sooner. An early search pays if one in two succeeds.
+	earlyReward = 300_000
 	// mostSaved carries a class that pays over a run of bad luck, and is soon spent by one that has stopped paying.
 	mostSaved = 4 * reward
 	// income comes each second whatever is found, so that a quiet node makes every search. A node starts with opening.
@@ -25,6 +27,10 @@ const (
 	// setUpWork is what a search takes beside the work that it counts.
 	setUpWork = 8_000
 )
+
+// dearness divides the reward, and the rate of probes, by the node's level. One that refuses reports
+// could have stored some 50 readings in the 3 ms that it still spends on finding one.
+var dearness = [...]int64{admit.Calm: 1, admit.Batch: 2, admit.Defer: 8, admit.Refuse: 16}
 
 // An account is safe for concurrent use. A race may lose or add one search's worth, which only steers.
 type account struct {
@@ -36,8 +42,8 @@ type account struct {
 func (a *account) solvent() bool { return a.balance.Load() > 0 }
 
 // allows reports whether the next search is made, and counts it.
-func (a *account) allows() bool {
-	if a.solvent() || (a.made.Load()+a.skipped.Load())%probeEvery == 0 {
+func (a *account) allows(level admit.Level) bool {
+	if a.solvent() || (a.made.Load()+a.skipped.Load())%uint64(probeEvery*dearness[level]) == 0 {
 		a.made.Add(1)
 		return true
 	}
@@ -49,10 +55,10 @@ func (a *account) allows() bool {
 func (a *account) add(work int64) { a.balance.Store(min(max(a.balance.Load()+work, 0), mostSaved)) }
 
 // noteFind takes nil for a search that has no price.
-func (a *account) noteFind() {
+func (a *account) noteFind(level admit.Level) {
 	if a != nil {
 		a.found.Add(1)
-		a.add(a.reward)
+		a.add(a.reward / dearness[level])
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/base/admit"
 	"fernmoor.example/reweave/internal/leader"
 	"fernmoor.example/reweave/internal/repair/search"
 	"fernmoor.example/reweave/internal/shard/held"
@@ -70,6 +71,27 @@ func TestASecondPassIsSearchedWhateverThatCosts(t *testing.T) {
 					t.Errorf("%d copies with the number %d got %d Full searches", copies, number, full)
 				}
 			})
+		})
+	}
+}
+
+func TestOnlyANodeWithTimeToSpareSearchesOnForARareFind(t *testing.T) {
+	const class, copies, findEvery = "quick/unpredictable_meter/once", 24_000, 1000
+	for _, level := range []admit.Level{admit.Calm, admit.Refuse} {
+		run(t, func(t *testing.T, r *rig) {
+			r.setLevel(level)
+			for i := range copies {
+				if i%findEvery == 0 {
+					r.hear(1, r.garble(r.send(frame.Lean), 10, 12))
+				}
+				if r.hear(1, r.garble(r.send(frame.Lean), 5, 45)); i%100 == 0 {
+					r.wait(10 * time.Millisecond)
+				}
+			}
+			r.wait(time.Second)
+			if y := r.yieldOf(class); y.found == 0 || (y.skipped > 0) != (level == admit.Refuse) {
+				t.Errorf("at the level %v: %+v", level, y)
+			}
 		})
 	}
 }

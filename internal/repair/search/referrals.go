@@ -155,9 +155,9 @@ func (w *Worker) pickFurther() {
 	elsewhere := func(s infer.Sender) bool { return s.Elsewhere != nil }
 	if len(w.senders) < crowdFrom || w.copy.again() || slices.ContainsFunc(w.senders, elsewhere) {
 		w.pick(w.picker.Pick)
-	} else if a := &w.prices.crowd; a.allows() {
+	} else if a := &w.prices.crowd; a.allows(w.cfg.Level()) {
 		if a.add(int64(-furtherWork * len(w.senders) * len(w.copies))); w.pick(w.picker.Pick) {
-			a.noteFind()
+			a.noteFind(w.cfg.Level())
 		}
 	}
 }

@@ -192,7 +192,7 @@ func (w *Worker) search(effort repair.Effort) (likely bool) {
 
 // affordable reports whether the search is worth its price, and notes the account that is to pay.
 func (w *Worker) affordable() bool {
-	if a := w.prices.accountOf(w.task); a == nil || a.allows() {
+	if a := w.prices.accountOf(w.task); a == nil || a.allows(w.cfg.Level()) {
 		w.account = a
 		return true
 	}
@@ -307,7 +307,7 @@ func (w *Worker) send(sure bool) {
 	}
 	noteFind := func() {
 		for _, a := range accounts {
-			a.noteFind()
+			a.noteFind(w.cfg.Level())
 		}
 	}
 	if sure {
