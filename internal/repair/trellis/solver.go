@@ -86,6 +86,7 @@ type Solver struct {
 	heard    [][]uint8 // their nibbles, the longest first
 	suspects []suspect
 	graphs   [mostSuspects]graph
+	glancing bool // see glance.go
 	found    []Candidate
 
 	nibbles    [mostCopies][]uint8
@@ -175,7 +176,10 @@ func (s *Solver) logStranger() float64 {
 }
 
 func (s *Solver) grainFor(who *suspect) grain {
-	if who.model != nil && len(s.heard) > 1 {
+	switch {
+	case s.glancing:
+		return rough
+	case who.model != nil && len(s.heard) > 1:
 		return fine
 	}
 	return coarse
@@ -187,7 +191,19 @@ func (s *Solver) Candidates(lore *Lore) []Candidate {
 		return nil
 	}
 	s.listAccounts(lore)
-	hasCRC, logStranger := len(s.heard[0]) > 2*s.size, s.logStranger()
+	logStranger := s.logStranger()
+	if s.hasCRC() && s.glance(lore, logStranger) {
+		return s.found
+	}
+	return s.search(lore, logStranger)
+}
+
+func (s *Solver) hasCRC() bool { return len(s.heard[0]) > 2*s.size }
+
+// search builds each suspect's graph, and weighs the frames that it lists in them.
+func (s *Solver) search(lore *Lore, logStranger float64) []Candidate {
+	hasCRC := s.hasCRC()
+	s.found = s.found[:0]
 	var shares [mostSuspects]float64
 	var expected [mostSuspects][]byte
 	logBest := logStranger
@@ -227,7 +243,9 @@ func (s *Solver) Candidates(lore *Lore) []Candidate {
 func (s *Solver) list(shares []float64, hasCRC bool) (unseen float64) {
 	s.path = slices.Grow(s.path[:0], len(s.heard[0]))[:len(s.heard[0])]
 	w := walk{left: mostSteps, nibbles: s.path}
-	unseen = 1
+	if unseen = 1; s.glancing {
+		w.left = glanceSteps
+	}
 	for least := float64(leastChance) / 2; ; least /= 8 {
 		rest, best := 1.0, 0.0
 		before := s.found
@@ -244,7 +262,11 @@ func (s *Solver) list(shares []float64, hasCRC bool) (unseen float64) {
 			}
 			rest -= share * w.visited
 		}
-		if unseen = max(rest, float64(coarse.body)); !hasCRC || unseen < best/8 || least < unseen*crcPasses {
+		if s.glancing {
+			if unseen = max(rest, 0) + leftOut; best > unseen || least < glanceLeast {
+				return unseen
+			}
+		} else if unseen = max(rest, float64(coarse.body)); !hasCRC || unseen < best/8 || least < unseen*crcPasses {
 			return unseen
 		}
 	}
@@ -299,7 +321,7 @@ func (s *Solver) weigh(shares []float64, unseen float64, hasCRC bool) {
 			}
 		}
 		// right and near are parts of the weight that was not looked at. The likely MICs that were found are all near.
-		right, near := s.weighBody(c, shares[c.of], func(others float64) bool { return !hasCRC || others < unseen })
+		right, near := s.weighBody(c, shares[c.of], func(others float64) bool { return !hasCRC || others < unseen && !s.glancing })
 		if hasCRC {
 			right, near = max(0, unseen-(1-right)), max(0, unseen-(1-near))
 		} else {

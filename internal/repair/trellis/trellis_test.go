@@ -246,3 +246,25 @@ func BenchmarkSearch(b *testing.B) {
 		})
 	}
 }
+
+func TestAGlanceSettlesMostFramesAsTheWholeSearchWould(t *testing.T) {
+	t.Parallel()
+	const losses = 600
+	r, s, settled := rand.New(rand.NewPCG(9, 10)), new(Solver), 0
+	lore := taught(r, "mixed", asItIs)
+	for n := range losses {
+		l := lose(r, "mixed", 1+n%3, true)
+		if s.solve(l, lore); len(s.suspects) == 0 || !s.glance(lore, s.logStranger()) {
+			continue
+		}
+		settled++
+		if !s.found[0].is(l.sent) {
+			t.Errorf("%x was taken for %x", l.sent, s.found[0].Body)
+		} else if whole := s.search(lore, s.logStranger()); len(whole) == 0 || !whole[0].is(l.sent) {
+			t.Errorf("for %x, the whole search gives %+v", l.sent, whole)
+		}
+	}
+	if settled < losses*2/3 {
+		t.Errorf("it settled %d of %d", settled, losses)
+	}
+}
