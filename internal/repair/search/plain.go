@@ -98,6 +98,9 @@ func (w *Worker) searchPlain() {
 	if early && (!who.Certain || !who.Listens || w.Wait() > patience) || !who.Promising && (early || w.cfg.Level() >= admit.Defer) {
 		return
 	}
+	if !w.affordablePlain(who, early) {
+		return
+	}
 	candidates := w.trellis.Candidates(w.lore.Load())
 	if len(candidates) > 0 && (!early || candidates[0].Chances[0] >= earlyChance) {
 		w.offerPlain(candidates)
@@ -105,6 +108,28 @@ func (w *Worker) searchPlain() {
 	if !early && !isSound(candidates) {
 		w.searchParts()
 	}
+}
+
+// plainWork is a quarter of what a search takes, so that a class is left out only if under one in 2,000 succeeds.
+const plainWork = 25_000
+
+// affordablePlain is affordable for plain frames, and pays at once.
+func (w *Worker) affordablePlain(who trellis.Identity, early bool) bool {
+	if slices.ContainsFunc(w.voters, (*Copy).again) {
+		return true
+	}
+	var class plainClass
+	for bit, has := range [...]bool{slices.ContainsFunc(w.plainCopies, func(c trellis.Copy) bool { return c.HasCRC }), who.Match.Model != nil, len(w.voters) > 1, early} {
+		if has {
+			class |= 1 << bit
+		}
+	}
+	a := &w.prices.plain[class]
+	if w.skipped = !a.allows(w.cfg.Level()); !w.skipped {
+		w.account = a
+		a.add(-plainWork)
+	}
+	return !w.skipped
 }
 
 func isSound(candidates []trellis.Candidate) bool {

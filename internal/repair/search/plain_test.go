@@ -130,3 +130,24 @@ func TestACopyWithTheNextFramesCounterSpoilsNeither(t *testing.T) {
 		}
 	})
 }
+
+func TestPlainSearchesStopInAClassThatFindsNothing(t *testing.T) {
+	t.Parallel()
+	run(t, func(t *testing.T, r *rig) {
+		// With no prediction and no CRC, nothing shows where a lone copy is wrong.
+		const copies = 9000
+		for i := range copies {
+			if r.hearPlain(1, r.sendPlain(nil, false), 20); i%100 == 0 {
+				r.wait(10 * time.Millisecond)
+			}
+		}
+		r.wait(3 * time.Second)
+		if y := r.yieldOf("plain"); y.skipped == 0 || y.found > 0 {
+			t.Errorf("of %d lone copies: %+v", copies, y)
+		}
+		data := r.sendPlain(nil, false)
+		copiesOfOne := []*heldCopy{r.hearPlain(1, data, 20), r.hearPlain(2, data, 30), r.hearPlain(3, data, 40)}
+		r.wait(3 * time.Second)
+		r.recovered(t, data, copiesOfOne...)
+	})
+}

@@ -108,18 +108,46 @@ func (c class) String() string {
 		[...]string{"once", "differently", "alike"}[c.heard]
 }
 
+// A plainClass is a set of the traits on which the chances of a plain frame's candidates depend. The larger
+// a fleet is, the surer they must be for its budget to try them, so in a large one some classes never find a frame.
+type plainClass uint8
+
+const (
+	withCRC plainClass = 1 << iota
+	withPrediction
+	withSibling
+	beforeSiblings
+	plainClasses
+)
+
+func (c plainClass) String() string {
+	name := "plain"
+	for bit, trait := range [...]string{"crc", "predicted", "several", "early"} {
+		if c>>bit&1 != 0 {
+			name += "/" + trait
+		}
+	}
+	return name
+}
+
 // prices has a pool's accounts.
 type prices struct {
 	classes [stageCount][signCount][heardCount]account
-	faint   account       // for letting the copies of the lobby into the pool
-	early   account       // for the brief searches of soonLane
-	crowd   account       // for trying further counters with all the meters at a crowded address
+	faint   account // for letting the copies of the lobby into the pool
+	early   account // for the brief searches of soonLane
+	crowd   account // for trying further counters with all the meters at a crowded address
+	plain   [plainClasses]account
 	paidAt  time.Duration // the pool's lock guards it
 }
 
 func (p *prices) all(yield func(string, *account) bool) {
 	if !yield("faint", &p.faint) || !yield("early", &p.early) || !yield("crowd", &p.crowd) {
 		return
+	}
+	for class := range plainClasses {
+		if !yield(class.String(), &p.plain[class]) {
+			return
+		}
 	}
 	for stage := range stageCount {
 		for sign := range signCount {
@@ -139,6 +167,9 @@ func (p *prices) open() {
 	}
 	p.early.reward = earlyReward
 	p.early.add(reward)
+	for class := range p.plain {
+		p.plain[class].add(reward)
+	}
 	for stage := range newRangeStage { // these are all that such a meter has, and pay as a rule
 		for heard := range heardCount {
 			p.classes[stage][unpredictableMeter][heard].add(reward)

@@ -137,7 +137,7 @@ func (s *schedule) after(j job, likely bool, now time.Duration) {
 	case !named || likely || g.fulls >= maxFulls-1:
 	case level == admit.Calm && s.eager.AllowN(instant(now), price):
 		s.add(g, eagerLane, now)
-	case g.certain() && level < admit.Defer && slices.ContainsFunc(g.copies, (*Copy).solvent):
+	case g.certain() && level < admit.Defer && !j.copy.Report.Late() && slices.ContainsFunc(g.copies, (*Copy).solvent):
 		s.add(g, soonLane, now)
 	}
 }
