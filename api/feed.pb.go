@@ -855,6 +855,9 @@ type Reading struct {
 	// Its meter was registered with no AppSKey, or a restored cluster lacks its key, so it was not decrypted.
 	// The ciphertext in phy_payload is all that there is.
 	NoAppSKey bool `protobuf:"varint,41,opt,name=no_app_s_key,json=noAppSKey,proto3" json:"no_app_s_key,omitempty"`
+	// The cluster already had a reading with a higher counter, or the session had been replaced.
+	// It is never set in a reading that was stored before format level 7.
+	OutOfTurn bool `protobuf:"varint,42,opt,name=out_of_turn,json=outOfTurn,proto3" json:"out_of_turn,omitempty"`
 	// If the request had with_labels: those that its meter has now, if any.
 	Labels        *Labels `protobuf:"bytes,100,opt,name=labels,proto3" json:"labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1069,6 +1072,13 @@ func (x *Reading) GetInDoubt() bool {
 func (x *Reading) GetNoAppSKey() bool {
 	if x != nil {
 		return x.NoAppSKey
+	}
+	return false
+}
+
+func (x *Reading) GetOutOfTurn() bool {
+	if x != nil {
+		return x.OutOfTurn
 	}
 	return false
 }
@@ -3016,7 +3026,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x05tried\x18F \x01(\x04H\x01R\x05tried\x88\x01\x01\x12)\n" +
 	"\x11kept_from_unix_ms\x18d \x01(\x03R\x0ekeptFromUnixMsB\x11\n" +
 	"\x0f_earlier_cursorB\b\n" +
-	"\x06_tried\"\x94\a\n" +
+	"\x06_tried\"\xb4\a\n" +
 	"\aReading\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x17\n" +
 	"\adev_eui\x18\x02 \x01(\x06R\x06devEui\x12\x19\n" +
@@ -3050,7 +3060,8 @@ const file_feed_proto_rawDesc = "" +
 	"\x0etime_uncertain\x18\x1e \x01(\bR\rtimeUncertain\x12'\n" +
 	"\x05pause\x18\x1f \x01(\v2\x11.reweave.v1.PauseR\x05pause\x12\x19\n" +
 	"\bin_doubt\x18( \x01(\bR\ainDoubt\x12\x1f\n" +
-	"\fno_app_s_key\x18) \x01(\bR\tnoAppSKey\x12*\n" +
+	"\fno_app_s_key\x18) \x01(\bR\tnoAppSKey\x12\x1e\n" +
+	"\vout_of_turn\x18* \x01(\bR\toutOfTurn\x12*\n" +
 	"\x06labels\x18d \x01(\v2\x12.reweave.v1.LabelsR\x06labelsB\b\n" +
 	"\x06_fportB\b\n" +
 	"\x06_shard\"N\n" +

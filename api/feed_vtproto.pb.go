@@ -607,6 +607,18 @@ func (m *Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.OutOfTurn {
+		i--
+		if m.OutOfTurn {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.NoAppSKey {
 		i--
 		if m.NoAppSKey {
@@ -2889,6 +2901,9 @@ func (m *Reading) SizeVT() (n int) {
 		n += 3
 	}
 	if m.NoAppSKey {
+		n += 3
+	}
+	if m.OutOfTurn {
 		n += 3
 	}
 	if m.Labels != nil {
@@ -5520,6 +5535,26 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NoAppSKey = bool(v != 0)
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutOfTurn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OutOfTurn = bool(v != 0)
 		case 100:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Labels", wireType)

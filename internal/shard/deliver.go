@@ -219,6 +219,9 @@ func (d *delivery) appendReading(o *offer, m record.Session, keys *frame.Session
 		d.accounts.Retries.Watch(m, fcnt, o.reports, air, o.Rebuilt && inTime, d.clock)
 	}
 	reading := &record.Reading{Session: m, Profile: profile, Uplink: &uplink, PHY: d.phy, Expected: o.expected, Fingerprint: d.fingerprint[:], Pause: o.pause, Reports: o.reports}
+	if m.Is(record.Superseded) || fcnt+1 != m.Next() && d.counters.HasReadingAbove(o.Session, fcnt) {
+		reading.OutOfTurn = d.level.Has(levels.ReadingsOutOfTurn)
+	}
 	if encrypted {
 		uplink.Payload = nil // only the standard frame has the ciphertext
 	}

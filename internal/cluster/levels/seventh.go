@@ -16,6 +16,8 @@ const (
 	MeterTags Rule = Seventh
 	// MarkedLateCopies marks the verdict of a clean copy that takes a rescue back.
 	MarkedLateCopies Rule = Seventh
+	// ReadingsOutOfTurn marks a reading that follows a later one of its session, or its session's replacement.
+	ReadingsOutOfTurn Rule = Seventh
 	// ShortImports packs the lists in an import's commands, lets it pass over the meters that have only one session,
 	// compresses new rows, and spares a put the cold archive while that has nothing but labels.
 	ShortImports Rule = Seventh

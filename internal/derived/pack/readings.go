@@ -1,7 +1,6 @@
 package pack
 
 import (
-	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/shard/codec"
 	"fernmoor.example/reweave/internal/shard/record"
 	"fernmoor.example/reweave/internal/store/column"
@@ -50,7 +49,7 @@ func (p *readingColumns) add(stored []byte) bool {
 	p.payloads.Add(payload)
 	p.frames.raw.Add(rebuilt)
 	if len(rebuilt) > 0 {
-		p.frames.add(phy, p.standard.of(frame.Profile(profile), len(phy), rebuilt, identity))
+		p.frames.add(phy, p.standard.of(record.ReadingProfile(profile), len(phy), rebuilt, identity))
 	} else {
 		p.headers.Add(le.Uint64(phy) ^ headerOf(identity, addr))
 		p.frames.raw.Add(phy[phyStart+1:])
@@ -78,7 +77,7 @@ func (p *readingColumns) appendNext(dst []byte) []byte {
 	rebuilt := p.frames.raw.Next(int(rebuiltLen))
 	dst = append(dst, phyLen)
 	if len(rebuilt) > 0 {
-		dst = p.frames.appendNext(dst, int(phyLen), p.standard.of(frame.Profile(form[0]), int(phyLen), rebuilt, identity[:]))
+		dst = p.frames.appendNext(dst, int(phyLen), p.standard.of(record.ReadingProfile(form[0]), int(phyLen), rebuilt, identity[:]))
 	} else {
 		dst = append(le.AppendUint64(dst, p.headers.Next()^headerOf(identity[:], addr)), form[7])
 		dst = append(dst, p.frames.raw.Next(max(0, int(phyLen)-phyStart-1))...)

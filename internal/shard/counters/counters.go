@@ -21,6 +21,7 @@ package counters
 import (
 	"cmp"
 	"iter"
+	"math/bits"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -133,6 +134,17 @@ func (v *View) state(r table.Row, fcnt uint32, inGap func() bool) State {
 
 // IsProven reports whether a reading has borne out a session's next counter.
 func (v *View) IsProven(r table.Row) bool { return v.at(r).wasDelivered(v.at(r).Next() - 1) }
+
+// HasReadingAbove reports whether a higher counter among a session's latest has been delivered. An import may raise its next counter with none.
+func (v *View) HasReadingAbove(r table.Row, fcnt uint32) bool {
+	w := v.at(r)
+	lo, hi := w.Window()
+	open := uint32(bits.TrailingZeros64(lo))
+	if lo == 0 {
+		open += uint32(bits.TrailingZeros64(hi))
+	}
+	return lo|hi != 0 && w.Next()-1-open > fcnt
+}
 
 // Forgotten returns how many open counters have been closed for want of room.
 func (v *View) Forgotten() uint64 { return v.forgotten }

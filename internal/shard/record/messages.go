@@ -137,7 +137,7 @@ func AppendReading(batch []byte, offset uint64, record []byte) ([]byte, error) {
 	}
 	m = m.varint(7, protowire.EncodeBool(flags&UsualConfirmed != 0)).varint(8, protowire.EncodeBool(flags&UsualADR != 0))
 	m = m.bytes(9, payload).varint(10, protowire.EncodeBool(len(rebuilt) > 0))
-	m = m.varint(11, uint64(APIProfile(frame.Profile(profile)))).bytes(12, phy)
+	m = m.varint(11, uint64(APIProfile(ReadingProfile(profile)))).bytes(12, phy)
 	var unixMs int64
 	uncertain := len(c.Data) > 0 // until a report has a measured time, which no guess replaces
 	for len(c.Data) > 0 {
@@ -155,7 +155,8 @@ func AppendReading(batch []byte, offset uint64, record []byte) ([]byte, error) {
 		inner, start := m.open(31)
 		m = inner.varint(1, uint64(p.SinceUnix)).varint(2, uint64(p.IntervalS)).close(start)
 	}
-	return m.varint(40, inDoubt).varint(41, protowire.EncodeBool(undecrypted)).close(start), c.Err()
+	return m.varint(40, inDoubt).varint(41, protowire.EncodeBool(undecrypted)).
+		varint(42, protowire.EncodeBool(profile&readingOutOfTurn != 0)).close(start), c.Err()
 }
 
 // Decoder collects records as clients see them.

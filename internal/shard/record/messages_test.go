@@ -109,7 +109,8 @@ func TestReadingsAreEncodedAsTheGeneratedCodeWould(t *testing.T) {
 		if r.InDoubt = rapid.Bool().Draw(t, "in doubt"); r.InDoubt {
 			doubt = Doubt{true, Stores(rapid.Byte().Draw(t, "stores"))}
 		}
-		stored := (&Reading{m, profile, &uplink, pause, doubt, r.PhyPayload, r.RebuiltFrame, r.ExpectedPayload, fingerprint, reports}).Append(nil)
+		r.OutOfTurn = rapid.Bool().Draw(t, "out of turn")
+		stored := (&Reading{m, profile, &uplink, pause, doubt, r.OutOfTurn, r.PhyPayload, r.RebuiltFrame, r.ExpectedPayload, fingerprint, reports}).Append(nil)
 		if DoubtOf(stored) != doubt {
 			t.Fatalf("the doubt %v is read as %v", doubt, DoubtOf(stored))
 		}

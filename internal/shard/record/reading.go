@@ -13,7 +13,7 @@ import (
 //	| the AppSKey's fingerprint (3), if flagged | a Pause, if flagged |
 //	| the Stores that have it (1), if it is in doubt | reports, to the end |
 //
-// The fields of bytes each follow their length (1). A clean reading has
+// The profile's top bit says that the reading came out of turn. The fields of bytes each follow their length (1). A clean reading has
 // no rebuilt frame, and one report, whose own frame is left out.
 // Every record of the third level has a fingerprint, which is zero if the network key was used.
 // On any other port, a zero fingerprint and an empty payload say that the reading was not decrypted.
@@ -23,6 +23,8 @@ type Reading struct {
 	Uplink  *frame.Uplink // decrypted
 	Pause   Pause
 	Doubt   Doubt
+	// OutOfTurn says that its session has a later reading, or has been replaced.
+	OutOfTurn bool
 
 	PHY, Rebuilt, Expected, Fingerprint, Reports []byte
 }
@@ -36,6 +38,11 @@ const (
 	ReadingAfterPause  = 64
 	ReadingInDoubt     = 128
 )
+
+const readingOutOfTurn = 0x80
+
+// ReadingProfile returns the profile in that byte of a reading's record.
+func ReadingProfile(stored byte) frame.Profile { return frame.Profile(stored &^ readingOutOfTurn) }
 
 // ErasedReading stands in for the record of a reading that is withheld. It must not be changed.
 var ErasedReading = []byte{25: readingErased, 29: 0}
@@ -67,7 +74,11 @@ func (r *Reading) Append(dst []byte) []byte {
 	if r.Doubt.Is {
 		flags |= ReadingInDoubt
 	}
-	dst = append(dst, byte(r.Profile), flags, u.Header.Port)
+	profile := byte(r.Profile)
+	if r.OutOfTurn {
+		profile |= readingOutOfTurn
+	}
+	dst = append(dst, profile, flags, u.Header.Port)
 	dst = codec.AppendSmall(codec.AppendSmall(codec.AppendSmall(dst, u.Payload), r.PHY), r.Rebuilt)
 	if len(r.Expected) > 0 {
 		dst = codec.AppendSmall(dst, r.Expected)

@@ -25,11 +25,15 @@ const (
 // It has the time of each shard's newest reading so far.
 type arrivals map[uint32]int64
 
-func (a arrivals) cameLate(p *forward.Item, caughtUp bool, now time.Time) bool {
-	r := p.Reading
-	if !r.TimeUncertain {
+func (a arrivals) note(p *forward.Item) {
+	if r := p.Reading; !r.TimeUncertain {
 		a[p.Shard] = max(a[p.Shard], r.TimeUnixMs)
 	}
+}
+
+func (a arrivals) cameLate(p *forward.Item, caughtUp bool, now time.Time) bool {
+	r := p.Reading
+	a.note(p)
 	return !p.Replay && (a[p.Shard]-r.TimeUnixMs > api.BacklogAfterMs || caughtUp && isStale(r.TimeUnixMs, now))
 }
 

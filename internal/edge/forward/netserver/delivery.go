@@ -81,10 +81,10 @@ func (s *Server) push(next dispatch, now time.Time) {
 // adopt makes a delivery a reading's. If the reading was held up, its frame may have gone already, as a retransmission.
 func (d *delivery) adopt(next dispatch, now time.Time) {
 	item, fate, lapsed := next.item, d.item.Fate(), !now.Before(d.expires)
-	if d.server.passages.wasAnswered(uplinkOf(item.Reading)) {
+	d.item, d.expires, d.readAt = item, time.Time{}, item.ReadAt(now)
+	if d.wasAnsweredInTurn() {
 		fate = forward.Delivered
 	}
-	d.item, d.expires, d.readAt = item, time.Time{}, item.ReadAt(now)
 	if next.gathered {
 		d.searched = ownShard
 	}

@@ -64,11 +64,24 @@ func (w *watch) judge(now time.Time) (toSend []*forward.Item) {
 }
 
 // cameBehindALaterFrame notes a frame that an agent may have passed on. If the cluster had its meter's next one first, so may the
-// server, whose answer then proves nothing. One that was heard far earlier is a backlog, and went to the server long before. It needs the server's mu.
-func (s *Server) cameBehindALaterFrame(r *api.Reading, now time.Time) bool {
+// server, whose answer then proves nothing. But an agent's backlog is often out of turn, and went to the server when it was heard:
+// that is doubted only if the later frame is known to be nearly as old, or its gateway's clock says so. It needs the server's mu.
+func (s *Server) cameBehindALaterFrame(p *forward.Item, now time.Time) bool {
+	r := p.Reading
 	s.direct.note(uplinkOf(r), r.TimeUnixMs, now)
-	last, _ := s.direct.of(uplinkOf(r).meter)
-	return last.fcnt > r.Fcnt && last.heardUnixMs < r.TimeUnixMs+staleAfter.Milliseconds()
+	soonAfter := r.TimeUnixMs + staleAfter.Milliseconds()
+	if last, _ := s.direct.of(uplinkOf(r).meter); last.fcnt > r.Fcnt && last.heardUnixMs < soonAfter {
+		return true
+	}
+	return r.OutOfTurn && (s.newest[p.Shard] < soonAfter || wasHeldByGateway(r))
+}
+
+// wasHeldByGateway reports whether a gateway's own time for a reading is far earlier than its agent's.
+func wasHeldByGateway(r *api.Reading) bool {
+	return anyReception(r, func(report *api.Report) bool {
+		var radio api.Radio
+		return radio.UnmarshalVT(report.Radio) == nil && radio.Time != 0 && isStale(int64(radio.Time/1000), time.UnixMilli(r.TimeUnixMs))
+	})
 }
 
 // noteDirect takes frames that agents may have given to the server, ahead of any readings that wait here.
@@ -90,9 +103,15 @@ func (s *Server) takeAnswered(v *api.Verdict, now time.Time) {
 	}
 	u := uplink{meter{v.DevEui, v.Session}, v.Fcnt}
 	s.passages.noteAnswered(u, v.TimeUnixMs, now)
-	if d := s.undelivered[u]; d != nil && s.passages.wasAnswered(u) { // and no later frame has gone
+	if d := s.undelivered[u]; d != nil && d.wasAnsweredInTurn() {
 		d.setFate(forward.Delivered)
 	}
+}
+
+// wasAnsweredInTurn reports whether the server has answered a station's copy of a reading, and no later frame is known to have gone.
+func (d *delivery) wasAnsweredInTurn() bool {
+	r := d.item.Reading
+	return d.server.passages.wasAnswered(uplinkOf(r)) && !r.OutOfTurn && !d.isOvertaken()
 }
 
 // sendUnknown passes on the owed frames that give no reading, since their devices may be the server's all the same.

@@ -38,27 +38,40 @@ func TestAPlainReadingIsConfirmedOnlyOnceTheServerHasAnsweredSomebody(t *testing
 	}
 }
 
-// One gateway's frame comes after another gateway has passed on the same meter's next.
+// One gateway's frame comes after another gateway has passed on the same meter's next, which the forwarder need not have seen.
 func TestAnAnswerToAnOvertakenFrameProvesNothing(t *testing.T) {
 	t.Parallel()
-	behind := func(forgotten bool) error {
+	answered := func(fcnt uint32, ago time.Duration) *forward.Item {
+		return relayed(item(time.Now().Add(-ago), reception(1, fcnt, 1, 0)), api.Relay_RELAY_ANSWERED)
+	}
+	outOfTurn := func(p *forward.Item) *forward.Item {
+		p.Reading.OutOfTurn = true
+		return p
+	}
+	byGateway := func(p *forward.Item, heldFor time.Duration) *forward.Item {
+		heard := time.UnixMilli(p.Reading.TimeUnixMs).Add(-heldFor)
+		p.Reading.Receptions[0].Report.Radio, _ = (&api.Radio{Time: uint64(heard.UnixMicro()), Relay: api.Relay_RELAY_ANSWERED}).MarshalVT()
+		return p
+	}
+	other := answered(9, 0)
+	other.Reading.DevEui++
+	for name, c := range map[string]struct {
+		before, reading *forward.Item
+		want            forward.Fate
+	}{
+		"the next has just come":          {answered(2, 0), answered(1, 0), forward.Unsure},
+		"the next is long past":           {other, outOfTurn(answered(1, 0)), forward.Unsure},
+		"the forwarder sends it":          {other, outOfTurn(freshItem(1)), forward.Unsure},
+		"its agent kept just the report":  {other, outOfTurn(byGateway(answered(1, time.Minute), 0)), forward.Delivered},
+		"its gateway had kept it as well": {other, outOfTurn(byGateway(answered(1, time.Minute), time.Hour)), forward.Unsure},
+	} {
 		s, _ := startWary(t)
-		next, overtaken := relayed(freshItem(2), api.Relay_RELAY_ANSWERED), relayed(freshItem(1), api.Relay_RELAY_ANSWERED)
-		send(t, s, next)
-		for age := staleAfter; forgotten && age <= 2*staleAfter; age += staleAfter {
-			s.direct.note(uplink{}, 0, time.Now().Add(2*age))
+		s.consider(&api.VerdictBatch{Verdicts: []*api.Verdict{verdict(1, answered(1, 0).Reading.Receptions[0], time.Now(), false)}})
+		send(t, s, &forward.Item{Reading: c.before.Reading}, c.reading)
+		if awaitEnd(t, c.reading); c.reading.Fate() != c.want {
+			t.Errorf("%s: its fate is %v", name, c.reading.Fate())
 		}
-		send(t, s, overtaken)
-		await.Until(t, "its fate", func() bool { return overtaken.Fate() == forward.Delivered || overtaken.Fate() == forward.Unsure })
-		if overtaken.Fate() == forward.Delivered {
-			return errors.New("it counts as delivered")
-		}
-		return nil
 	}
-	if err := behind(false); err != nil {
-		t.Error(err)
-	}
-	knownbug.Expect(t, "late-gateway-frame-is-confirmed", func() error { return behind(true) })
 }
 
 // The forwarder knows only its own way to the server.
@@ -149,5 +162,22 @@ func TestAnOwedFrameOfAnUnknownDeviceIsPassedOn(t *testing.T) {
 	await.Until(t, "the frame", func() bool { return len(mock.Record().Uplinks) > 0 })
 	if got := mock.Record().Uplinks[0]; got.Tmst != 2 || !slices.Equal(got.Data, []byte{0x40, 7}) {
 		t.Errorf("the server got %+v", got)
+	}
+}
+
+func TestAnotherGatewaysAnswerDoesNotEndTheWaitOfAnOvertakenReading(t *testing.T) {
+	t.Parallel()
+	s, mock := startWary(t)
+	mock.Ignore(1)
+	waiting := relayed(freshItem(1), api.Relay_RELAY_OWED)
+	send(t, s, waiting)
+	await.Until(t, "a try", func() bool { return mock.Record().Unheard > 0 })
+	send(t, s, relayed(freshItem(2), api.Relay_RELAY_ANSWERED))
+	s.fates.Lock()
+	s.passages.young = map[meter]passage{} // as time does
+	s.fates.Unlock()
+	held := relayed(item(time.Now(), reception(2, 1, 1, 0)), api.Relay_RELAY_ANSWERED).Reading.Receptions[0]
+	if s.consider(&api.VerdictBatch{Verdicts: []*api.Verdict{verdict(1, held, time.Now(), false)}}); waiting.Fate() == forward.Delivered {
+		t.Error("it counts as delivered")
 	}
 }

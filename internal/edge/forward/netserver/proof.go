@@ -68,7 +68,7 @@ func (p *passages) restsUntil(r *api.Reading) time.Time {
 func (d *delivery) isLate(now time.Time) bool {
 	r, passed := d.item.Reading, &d.server.passages
 	last, _ := passed.of(d.sender())
-	return d.item.Replay || r.TimeUncertain || now.Sub(time.UnixMilli(r.TimeUnixMs)).Abs() > passed.keepFor || last.fcnt > r.Fcnt
+	return d.item.Replay || r.OutOfTurn || r.TimeUncertain || now.Sub(time.UnixMilli(r.TimeUnixMs)).Abs() > passed.keepFor || last.fcnt > r.Fcnt
 }
 
 // mayBeDropped judges a reading that the server has just answered. It needs the server's fates.

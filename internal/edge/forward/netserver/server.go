@@ -63,6 +63,7 @@ type Server struct {
 	gatherer *gatherer
 	watch    watch
 	direct   passages   // that agents gave to the server, in the order of the readings' feed
+	newest   arrivals   // of all readings, whoever passed them on
 	flushing sync.Mutex // keeps transmissions in order
 }
 
@@ -86,7 +87,7 @@ func New(config Config) (*Server, error) {
 		pusher: semtech.NewPusher(semtech.PusherConfig{Address: config.Address, LargeBuffer: config.LargeBuffer, GatewayRate: config.GatewayRate,
 			ResendAfter: resendAfter, ProbeAs: semtech.ProbeGateway, Log: config.Log})}
 	s.settlesLate, s.passages.keepFor, s.longLines, s.cameLate = config.SettleLate, staleAfter, map[meter]bool{}, map[uint64]int{}
-	s.direct.keepFor = staleAfter
+	s.direct.keepFor, s.newest = staleAfter, arrivals{}
 	s.heardBy = map[uint64]int{}
 	s.staleNote.Interval, s.downNote.Interval, s.ignoredNote.Interval = time.Minute, 10*time.Second, 10*time.Second
 	s.refusedNote.Interval, s.delayedNote.Interval, s.searchNote.Interval = 10*time.Second, time.Minute, time.Minute
@@ -213,10 +214,11 @@ func (s *Server) Send(_ context.Context, items []*forward.Item) error {
 	defer s.mu.Unlock()
 	now := time.Now()
 	for _, p := range items {
+		s.newest.note(p)
 		switch r := p.Reading; {
 		case len(r.Receptions) == 0:
 			p.SetFate(forward.Delivered)
-		case !anyReception(r, mayHavePassed), s.cameBehindALaterFrame(r, now):
+		case !anyReception(r, mayHavePassed), s.cameBehindALaterFrame(p, now):
 			s.gatherer.addReading(p, now)
 		case anyReception(r, wasAnswered):
 			direct = append(direct, r)
