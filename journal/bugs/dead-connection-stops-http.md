@@ -11,3 +11,6 @@
 **Also considered.** `WriteByteTimeout` starts again after any progress. It would close either up to twice as late as the requests' timeout, or early on a receiver that is only slow.
 
 **Test.** `TestAConnectionThatDiedInAWriteIsNotUsedAgain`.
+
+**It came back** when the forwarder learnt to halve a batch that is turned down. A batch that had timed out was halved on the same dead connection, and each half waited two minutes more. The tester's script showed that.
+A timeout now ends the round, and only lowers the next size. `TestABatchThatHasTimedOutIsNotHalvedOnTheSameConnection` covers it.

@@ -132,7 +132,8 @@ func (c *conn) deliver(ctx context.Context, batch []*forward.Item) error {
 }
 
 // deliverStart returns the answer to a batch, or to its start. It gives up rather than wait long for a busy receiver.
-// A batch was too large if its first half is taken just after it was turned down. One that is in doubt cannot be put to that test.
+// A batch was too large if its first half is taken just after it was turned down. One that is in doubt cannot be put to that test,
+// and nor can one that has timed out, since its half would wait as long if the connection is dead.
 func (c *conn) deliverStart(ctx context.Context, batch []*forward.Item) answer {
 	giveBackAt := time.Now().Add(forward.TrustedFor)
 	waited := time.Now().UnixNano() >= c.quietTill.Load() && c.tookAt.Load() <= c.busyAt.Load() // as long as it asked, and nothing has been taken since
@@ -142,7 +143,7 @@ func (c *conn) deliverStart(ctx context.Context, batch []*forward.Item) answer {
 	}
 	for ctx.Err() == nil && (a.busyFor == 0 || waited) && c.mayBeTooLarge(a) {
 		readings := a.size.readings
-		if a.fate == forward.Unsure {
+		if a.fate == forward.Unsure || a.timedOut {
 			c.sizes.noteTooLarge(readings)
 			break
 		}

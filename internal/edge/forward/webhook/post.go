@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"slices"
 	"strconv"
 	"sync"
@@ -41,6 +42,7 @@ type answer struct {
 	err      error         // unless it was delivered
 	size     size
 	heldBack bool // by the forwarder itself
+	timedOut bool
 }
 
 // post follows no redirect, which would hand readings to a host that the operator did not name.
@@ -63,9 +65,9 @@ func (r *Receiver) post(ctx context.Context, batch []*forward.Item) (a answer) {
 	}
 	response, err := r.transport.RoundTrip(request)
 	if err != nil && body.stop() {
-		return answer{fate: forward.Unsure, err: err}
+		return answer{fate: forward.Unsure, err: err, timedOut: ctx.Err() != nil}
 	} else if err != nil {
-		return answer{fate: forward.Unsent, err: cmp.Or(body.heldBack, err), heldBack: body.heldBack != nil}
+		return answer{fate: forward.Unsent, err: cmp.Or(body.heldBack, err), heldBack: body.heldBack != nil, timedOut: ctx.Err() != nil || os.IsTimeout(err)}
 	}
 	defer body.stop() // an answer can come early, and the transport must not touch the batch afterwards
 	defer response.Body.Close()

@@ -124,3 +124,29 @@ func TestBatchesGrowAgainOnceALimitIsLifted(t *testing.T) {
 		}
 	})
 }
+
+type silence struct{}
+
+func (silence) RoundTrip(r *http.Request) (*http.Response, error) {
+	<-r.Context().Done()
+	return nil, r.Context().Err()
+}
+
+func TestABatchThatHasTimedOutIsNotHalvedOnTheSameConnection(t *testing.T) {
+	for _, discards := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			receiver := through(&picky{most: size{largestBatch, 1 << 20}}, discards)
+			drain(t, receiver, 500)
+			opened, err := receiver.Connect(t.Context())
+			if err != nil {
+				t.Fatal(err)
+			}
+			receiver.transport = new(http.Transport)
+			receiver.transport.RegisterProtocol("http", silence{})
+			began := time.Now()
+			if err := opened.Send(t.Context(), readings(16)); err == nil || time.Since(began) > answerWithin {
+				t.Errorf("after %v it gave %v", time.Since(began), err)
+			}
+		})
+	}
+}
