@@ -64,7 +64,20 @@ None of these was built.
 
 - A meter that missed a frame gets no timely downlink while the forwarder catches up, and its withheld readings are late, and so in doubt.
 - A clean `plain` reading reaches the cluster one round trip to the server later, and a kill of the agent loses the reports that wait for that.
-- A device that the cluster does not know loses its spool, and so does every frame where no forwarder runs. The agent keeps 1,024 of the latter. At first a restart lost those too, until a model that checked the changed tests saw that a case had been dropped. One script of the earlier finds, `hours-ignore-servers-spool`, now needs a forwarder: [the patch](bugs/adapted-script-late-frames.patch) starts one, and then no frame is lost.
+- A device that the cluster does not know loses its spool while a forwarder runs.
+
+## The frames that no forwarder gets
+
+At first the agent kept only 1,024 of those, in memory, and we adapted one script of the earlier finds to start a forwarder. A run of all the scripts showed what that had cost against release 0.7, with the default settings and no forwarder.
+A power cut lost every such frame (`spool-never-synced`). An outage of 72 s lost 6,174, while `status` promised 360 s (`hours-ignore-servers-spool`).
+
+So those frames have a spool again, and only those. It differs from the old one in three ways:
+
+- It has no room set aside. It borrows up to a quarter of what the cluster's reports leave free, so a gateway with a forwarder keeps all its hours.
+- A frame is tried from memory at once, and written only if it is unanswered at the next tick. A lost datagram seldom touches the flash, and a disk that hangs stops no retry.
+- The hours in `status` count only the frames that no forwarder would have sent.
+
+A meter's live frame can still overtake its spooled one there. The agent could hold it back, but its gateways each have a part of the meter's frames, and would race. That is what the forwarder is for.
 
 ## A wrong turn
 

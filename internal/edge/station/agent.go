@@ -80,13 +80,16 @@ func Run(ctx context.Context, config Config) error {
 // start adds the gateway's tasks, which last until ctx has ended and close is called.
 func (a *agent) start(ctx context.Context, tasks *errgroup.Group, size allowance) {
 	a.toCluster = inlet{make(chan heard, heardQueue), &a.counts.cluster}
+	var missed *missedRoom
 	if a.NetworkServer != "" {
+		missed = &missedRoom{counts: &a.counts.server}
+		missed.divide(size.most, 0) // until the room has been measured
 		log, throttle := a.Log.With("address", a.NetworkServer), cmp.Or(a.thrift.toServer, semtech.NewThrottle())
 		a.resender = newResender(a.NetworkServer, uint64(a.Gateway), throttle, &a.counts.server, log)
 		a.relay = newRelay(ctx, relayConfig{server: semtech.ByName(a.NetworkServer), local: a.Forwarder, report: a.toCluster.put, resend: a.resender.offer,
 			forwarding: a.Triage.Learned.forwarding, throttle: throttle, counts: &a.counts}, log)
 		tasks.Go(func() error {
-			a.resender.keepLeftover(ctx, filepath.Join(a.SpoolDir, leftoverSpool), log)
+			a.resender.keep(filepath.Join(a.SpoolDir, missedDir), a.thrift.syncTurns, log)
 			return nil
 		})
 	}
@@ -96,7 +99,7 @@ func (a *agent) start(ctx context.Context, tasks *errgroup.Group, size allowance
 		if err != nil {
 			return err
 		}
-		out.acked, out.learned, out.thrift, out.capacity.neverPassed = acked, a.Triage.Learned, a.thrift, &a.counts.server.turnedAway
+		out.acked, out.learned, out.thrift, out.capacity.missed = acked, a.Triage.Learned, a.thrift, missed
 		return out.run(a.toCluster.queue)
 	})
 }

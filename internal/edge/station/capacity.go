@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"math"
-	"sync/atomic"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -43,8 +42,8 @@ func (a *agent) allowance() allowance {
 // capacity keeps a spool within its allowance, and works out how long an outage it would hold.
 type capacity struct {
 	allowance
-	neverPassed *atomic.Uint64 // frames for the network server that the agent has given up, or nil
-	measuredAt  time.Time
+	missed     *missedRoom
+	measuredAt time.Time
 	// So many reports were heard in so many seconds. Both fade over a day, which evens out the day's peaks.
 	reports, seconds float64
 	heard, lost      uint64 // as last seen
@@ -73,10 +72,7 @@ func (c *capacity) update(s *spool.Spool, heard uint64, counts *outboxCounters, 
 	c.measuredAt, c.heard = now, heard
 	holds := math.Inf(1)
 
-	state, reportBytes := &api.Spool{LostReports: counts.turnedAway.Load()}, float64(spool.UsualReportBytes)
-	if c.neverPassed != nil {
-		state.LostReports += c.neverPassed.Load()
-	}
+	state, reportBytes := &api.Spool{LostReports: counts.turnedAway.Load() + c.missed.lost()}, float64(spool.UsualReportBytes)
 	if s != nil {
 		if err = c.resize(s); errors.Is(err, errUndivided) {
 			return nil, nil
@@ -86,7 +82,7 @@ func (c *capacity) update(s *spool.Spool, heard uint64, counts *outboxCounters, 
 			holds = 0
 		}
 	}
-	if c.reports > 0 {
+	if holds = min(holds, c.missed.holds(kept, c.seconds)); c.reports > 0 {
 		holds = min(holds, float64(state.LimitBytes)/reportBytes*c.seconds/c.reports)
 	}
 	if c.seconds >= rateKnownAfter.Seconds() && !math.IsInf(holds, 1) {
@@ -109,14 +105,14 @@ func (c *capacity) update(s *spool.Spool, heard uint64, counts *outboxCounters, 
 	return state, err
 }
 
-func (a allowance) resize(s *spool.Spool) error {
-	limit := a.most
-	if a.measure != nil {
+func (c *capacity) resize(s *spool.Spool) error {
+	room := c.most
+	if c.measure != nil {
 		var err error
-		if limit, err = a.measure(); err != nil {
+		if room, err = c.measure(); err != nil {
 			return err
 		}
 	}
-	s.SetLimit(limit)
+	s.SetLimit(c.missed.divide(room, s.Claimed()))
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -59,10 +58,27 @@ func TestTheClusterIsToldOfReportsThatDamageHasCost(t *testing.T) {
 
 func TestTheClusterIsToldOfFramesThatTheNetworkServerWillNeverGet(t *testing.T) {
 	b := newBench(t, 1<<20)
-	b.capacity.neverPassed = new(atomic.Uint64)
-	b.capacity.neverPassed.Add(7)
+	b.capacity.missed = &missedRoom{counts: new(resendCounters)}
+	b.capacity.missed.counts.turnedAway.Add(7)
 	if b.pass(t, 2*measureEvery, time.Second); b.link.spool.LostReports != 7 {
 		t.Errorf("it is told %v", b.link.spool)
+	}
+}
+
+func TestMissedFramesBorrowRoomAndShortenTheHoursOnlyIfNoForwarderWouldSendThem(t *testing.T) {
+	const room = 1 << 20
+	b, missed := newBench(t, room), new(resendCounters)
+	b.capacity.missed = &missedRoom{counts: missed}
+	if b.pass(t, 2*rateKnownAfter, time.Second); b.link.spool.LimitBytes != room || b.link.spool.GetHoldsS() <= 125 || missed.spoolLimit.Load() != room/missedShare {
+		t.Errorf("with a forwarder, it is told %v, and missed frames may take %d bytes", b.link.spool, missed.spoolLimit.Load())
+	}
+	missed.unaidedBytes.Add(room / missedShare)
+	missed.spoolBytes.Store(room / 8)
+	if b.pass(t, tellEvery, time.Second); b.link.spool.LimitBytes != room-room/8 || b.link.spool.GetHoldsS() > 125 {
+		t.Errorf("after two minutes whose frames would fill their room, it is told %v", b.link.spool)
+	}
+	if b.capacity.missed.divide(room, room-100); missed.spoolLimit.Load() != 100 {
+		t.Errorf("beside a spool that is nearly full, they may take %d bytes", missed.spoolLimit.Load())
 	}
 }
 

@@ -22,7 +22,8 @@ type counters struct {
 
 type resendCounters struct {
 	acked, rejected, turnedAway atomic.Uint64 // as an outbox's
-	bytes                       atomic.Int64  // that wait
+	unaidedBytes                atomic.Uint64 // of the passed frames that no forwarder would have sent, had the server missed them
+	spoolBytes, spoolLimit      atomic.Int64
 }
 
 type outboxCounters struct {
@@ -41,7 +42,9 @@ type outboxCounters struct {
 }
 
 // onDisk is all that the gateway has there, which is part of its room as the free space is.
-func (c *counters) onDisk() int64 { return c.cluster.spoolBytes.Load() + c.cluster.shelfBytes.Load() }
+func (c *counters) onDisk() int64 {
+	return c.cluster.spoolBytes.Load() + c.cluster.shelfBytes.Load() + c.server.spoolBytes.Load()
+}
 
 // totals names them as the log does.
 func (c *counters) totals() []slog.Attr {

@@ -15,7 +15,7 @@ func TestJunkThatPassesForARecordHoldsUpNoBacklog(t *testing.T) {
 	t.Parallel()
 	dir, server, then := t.TempDir(), semtechtest.NewNetworkServer(t), time.Now().Add(-time.Minute)
 	server.Register(eui)
-	s, err := spool.Open(dir+"/"+leftoverSpool, 1<<20, then)
+	s, err := spool.Open(dir+"/"+missedDir, 1<<20, then)
 	if err != nil {
 		t.Fatal(err)
 	}

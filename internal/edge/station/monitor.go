@@ -48,10 +48,13 @@ func (c *counters) register(registry prometheus.Registerer) {
 			count("reweave_agent_reports_total", "Reports that the agent is done with. Those turned away are lost.", prometheus.Labels{"to": to, "outcome": outcome}, n)
 		}
 	}
-	for to, n := range map[string]*atomic.Int64{"cluster": &c.cluster.spoolBytes, "network_server": &c.server.bytes} {
-		gauge("reweave_agent_spool_bytes", "Size of the spool, or of the frames that wait in memory for the network server.", prometheus.Labels{"to": to}, n)
+	for to, spool := range map[string]struct{ bytes, limit *atomic.Int64 }{
+		"cluster":        {&c.cluster.spoolBytes, &c.cluster.spoolLimit},
+		"network_server": {&c.server.spoolBytes, &c.server.spoolLimit},
+	} {
+		gauge("reweave_agent_spool_bytes", "Size of the spool.", prometheus.Labels{"to": to}, spool.bytes)
+		gauge("reweave_agent_spool_limit_bytes", "Size at which the spool is full.", prometheus.Labels{"to": to}, spool.limit)
 	}
-	gauge("reweave_agent_spool_limit_bytes", "Size at which the spool is full.", prometheus.Labels{"to": "cluster"}, &c.cluster.spoolLimit)
 	count("reweave_agent_downlinks_total", "Downlinks passed to the packet forwarder.", nil, &c.downlinks)
 	count("reweave_agent_late_downlinks_total", "Downlinks that the packet forwarder refused because they had missed their time.", nil, &c.lateDownlinks)
 	gauge("reweave_agent_last_datagram_timestamp_seconds", "When the packet forwarder last sent anything, or 0.", nil, &c.cluster.heardUnix)

@@ -74,6 +74,11 @@ type passed struct {
 	reported bool
 }
 
+// isForwarders reports whether a forwarder will send the frame, if the server misses it.
+func (f passed) isForwarders(stands api.Forwarding) bool {
+	return f.reported && stands != api.Forwarding_FORWARDING_NONE
+}
+
 func newRelay(ctx context.Context, config relayConfig, log *slog.Logger) *relay {
 	complaint := newComplaint()
 	r := &relay{relayConfig: config, stop: make(chan struct{}), silent: func() {
@@ -191,12 +196,16 @@ func (r *relay) withhold(d semtech.Datagram, frames []passed, came time.Time) []
 func (r *relay) pushTogether(d semtech.Datagram, frames []passed, stat string, came time.Time) {
 	p := push{sentAt: time.Now(), heard: heard{at: came}}
 	var rxpks []string
+	stands, _ := r.forwarding()
 	for _, f := range frames {
 		if rxpks = append(rxpks, f.RXPK); f.reported {
 			p.reports = append(p.reports, f.Report)
 		}
-		if !isJoin(f.Report.Frame) {
-			p.frames = append(p.frames, f)
+		if isJoin(f.Report.Frame) {
+			continue
+		}
+		if p.frames = append(p.frames, f); !f.isForwarders(stands) {
+			r.counts.server.unaidedBytes.Add(bytesToResend(f.RXPK))
 		}
 	}
 	r.mu.Lock()
@@ -235,7 +244,7 @@ func (r *relay) miss(p push, now time.Time) {
 		if f.reported {
 			r.arrears.owe(f.meter, now)
 		}
-		if f.reported && stands != api.Forwarding_FORWARDING_NONE {
+		if f.isForwarders(stands) {
 			r.counts.handedOver.Add(1)
 		} else {
 			r.throttle.Relayed(0, 1, now)

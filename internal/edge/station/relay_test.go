@@ -152,6 +152,6 @@ func TestAStopWaitsForTheServersLastAnswers(t *testing.T) {
 		r := start(t, Config{SpoolDir: dir, NetworkServer: server.Address()})
 		r.Push(heardAs([]byte{unconfirmedUp, 1}, 1))
 		requireLogged(t, r.stop(), "passed=1 ")
-		return !spool.HasSegments(filepath.Join(dir, leftoverSpool))
+		return !spool.HasSegments(filepath.Join(dir, missedDir))
 	})
 }

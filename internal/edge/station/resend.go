@@ -13,10 +13,14 @@ import (
 )
 
 // A frame that the network server has missed is the forwarder's to send. The agent tries again only those that no forwarder
-// will get: the cluster is told nothing of them, or has no forwarder. It keeps few, in memory until it stops.
+// will get: the cluster is told nothing of them, or has no forwarder. Those that linger go to a spool of their own.
 
-// maxResent frames take a quarter of a megabyte.
-const maxResent = 1024
+const (
+	// maxResent frames are tried at a time, and take a quarter of a megabyte.
+	maxResent = 1024
+	// maxFresh frames wait for the disk.
+	maxFresh = 4096
+)
 
 func withoutJoins(uplinks []semtech.Uplink) []semtech.Uplink {
 	return slices.DeleteFunc(uplinks, func(u semtech.Uplink) bool { return isJoin(u.Report.Frame) })
@@ -24,53 +28,88 @@ func withoutJoins(uplinks []semtech.Uplink) []semtech.Uplink {
 
 // resender tries frames until the server takes or refuses them.
 type resender struct {
-	pusher *semtech.Pusher
-	counts *resendCounters
-	closed chan struct{}
+	pusher  *semtech.Pusher
+	counts  *resendCounters
+	closed  chan struct{}
+	offered chan struct{} // wakes keep
 
-	mu      sync.Mutex
-	waiting []*resent                 // oldest first, without those that are stored
-	held    []*resent                 // from the pusher. While there are any, release is due
-	latest  map[frame.DevAddr]*resent // of each meter
+	mu         sync.Mutex
+	fresh      []*resent                 // which the spool has yet to see, oldest first
+	hasBacklog bool                      // some frames have not been begun, so no new one is
+	begun      int                       // and not yet ended
+	held       []*resent                 // from the pusher. While there are any, release is due
+	latest     map[frame.DevAddr]*resent // of each meter
 }
 
 // newResender takes the relay's throttle, which a shared agent's gateways have in common.
 func newResender(address string, gateway uint64, throttle *semtech.Throttle, counts *resendCounters, log *slog.Logger) *resender {
-	return &resender{counts: counts, closed: make(chan struct{}), latest: map[frame.DevAddr]*resent{}, pusher: semtech.NewPusher(semtech.PusherConfig{
+	return &resender{counts: counts, closed: make(chan struct{}), offered: make(chan struct{}, 1), latest: map[frame.DevAddr]*resent{}, pusher: semtech.NewPusher(semtech.PusherConfig{
 		Address: address, ResendAfter: 2 * serverPatience, ProbeAs: gateway, GatewayRate: semtech.SpooledRate, Throttle: throttle, Log: log})}
 }
 
-// offer counts the frame as lost if there is no room.
+// offer begins on a frame, unless many are ahead of it. It counts the frame as lost if the disk has long taken none.
 func (r *resender) offer(gateway uint64, rxpk string) {
 	r.mu.Lock()
-	full := len(r.waiting) >= maxResent
-	r.mu.Unlock()
-	if full {
+	defer r.mu.Unlock()
+	if len(r.fresh) >= maxFresh {
 		r.counts.turnedAway.Add(1)
 		return
 	}
-	r.push(gateway, rxpk, false)
+	f := &resent{by: r, gateway: gateway, rxpk: rxpk}
+	r.fresh = append(r.fresh, f)
+	if r.hasBacklog = r.hasBacklog || r.begun >= maxResent; !r.hasBacklog {
+		r.begin(f)
+	}
+	select {
+	case r.offered <- struct{}{}:
+	default:
+	}
 }
 
-// push takes a frame whether or not there is room. One that is stored already is not saved again.
-func (r *resender) push(gateway uint64, rxpk string, stored bool) *resent {
-	f := &resent{by: r, gateway: gateway, rxpk: rxpk}
-	r.counts.bytes.Add(int64(len(rxpk)))
+// takeFresh returns the unanswered frames that have been offered since its last call. It is told whether earlier ones wait on disk for their turn.
+func (r *resender) takeFresh(anyParked bool) (unanswered []*resent) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !stored {
-		r.waiting = append(r.waiting, f)
+	for _, f := range r.fresh {
+		if anyParked = anyParked || !f.begun; !f.isDone() {
+			unanswered = append(unanswered, f)
+		}
 	}
+	r.fresh, r.hasBacklog = nil, anyParked
+	return unanswered
+}
+
+// beginIfRoom is for a frame that cannot wait on disk.
+func (r *resender) beginIfRoom(f *resent) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.begun < maxResent {
+		r.begin(f)
+	}
+	return f.begun
+}
+
+func (r *resender) beginStored(gateway uint64, rxpk string) *resent {
+	f := &resent{by: r, gateway: gateway, rxpk: rxpk}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.begin(f)
+	return f
+}
+
+// begin needs mu.
+func (r *resender) begin(f *resent) {
+	f.begun = true
+	r.begun++
 	if len(r.latest) >= 2*maxResent {
 		maps.DeleteFunc(r.latest, func(_ frame.DevAddr, last *resent) bool { return last.hasMadeWay(time.Now()) })
 	}
-	if sender, known := semtech.SenderOf(rxpk); known {
+	if sender, known := semtech.SenderOf(f.rxpk); known {
 		f.ahead, r.latest[sender] = r.latest[sender], f
 	}
 	if r.held = append(r.held, f); len(r.held) == 1 {
 		time.AfterFunc(0, r.release)
 	}
-	return f
 }
 
 // release waits for a sign of life, lest a server whose answers are being lost get each frame again and again.
@@ -105,6 +144,7 @@ type resent struct {
 	by        *resender
 	gateway   uint64
 	rxpk      string
+	begun     bool
 	ahead     *resent // the pusher's goroutine owns it
 	handledAt atomic.Pointer[time.Time]
 }
@@ -125,11 +165,10 @@ func (f *resent) Ready(now time.Time) bool {
 
 func (f *resent) end(outcome *atomic.Uint64) {
 	outcome.Add(1)
-	f.by.counts.bytes.Add(-int64(len(f.rxpk)))
 	f.handledAt.Store(new(time.Now().Add(semtech.MeterSpacing)))
 	f.by.mu.Lock()
 	defer f.by.mu.Unlock()
-	f.by.waiting = slices.DeleteFunc(f.by.waiting, (*resent).isDone)
+	f.by.begun--
 }
 
 func (f *resent) RXPK() string        { return f.rxpk }

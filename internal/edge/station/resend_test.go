@@ -9,7 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -59,18 +59,124 @@ func TestWithNoForwarderTheFramesOfAShortOutageReachTheNetworkServerLater(t *tes
 	}
 }
 
-func TestWithNoForwarderALongOutageCostsTheNetworkServerNoFrames(t *testing.T) {
+// keepMissed starts a resender that has a spool, and no pace to keep.
+func keepMissed(t *testing.T, server *semtechtest.NetworkServer, dir string) (_ *resender, stop func()) {
+	log := slog.New(slog.DiscardHandler)
+	r := newResender(server.Address(), eui, semtech.NewThrottle(), new(resendCounters), log)
+	r.pusher.Close()
+	r.pusher = semtech.NewPusher(semtech.PusherConfig{Address: server.Address(), ResendAfter: 200 * time.Millisecond, ProbeAs: eui, GatewayRate: 1e5, Log: log})
+	r.counts.spoolLimit.Store(1 << 30)
+	var keeping sync.WaitGroup
+	keeping.Go(func() { r.keep(dir, nil, log) })
+	stop = sync.OnceFunc(func() {
+		r.close()
+		keeping.Wait()
+	})
+	t.Cleanup(stop)
+	return r, stop
+}
+
+func offerMissed(t *testing.T, r *resender, frames uint32) {
+	for tmst := range frames {
+		rxpk, _ := json.Marshal(semtechtest.Heard(onAir(t, frame.Plain, frame.DevAddr(tmst)), 1, tmst, 868.1))
+		r.offer(eui, string(rxpk))
+	}
+}
+
+func awaitMissed(t *testing.T, server *semtechtest.NetworkServer, frames int) {
+	await.Until(t, "every frame", func() bool {
+		got := map[uint32]bool{}
+		for _, u := range server.Record().Uplinks {
+			got[u.Tmst] = true
+		}
+		return len(got) == frames
+	})
+}
+
+func TestWithNoForwarderALongOutageAndAKillCostTheNetworkServerNoFrames(t *testing.T) {
+	t.Parallel()
+	const frames = 2 * maxResent
+	for _, killed := range []bool{false, true} {
+		server, dir := semtechtest.NewNetworkServer(t), filepath.Join(t.TempDir(), missedDir)
+		server.SetDeaf(true)
+		r, stop := keepMissed(t, server, dir)
+		offerMissed(t, r, frames)
+		await.Until(t, "the spool to take them", func() bool {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			return len(r.fresh) == 0
+		})
+		if killed {
+			r.offer(eui, "") // which it takes only once it has written the others
+			await.Until(t, "their writing", func() bool {
+				r.mu.Lock()
+				defer r.mu.Unlock()
+				return len(r.fresh) == 0
+			})
+			asLeft := t.TempDir()
+			if err := os.CopyFS(asLeft, os.DirFS(dir)); err != nil {
+				t.Fatal(err)
+			}
+			stop()
+			dir = asLeft
+			r, _ = keepMissed(t, server, dir)
+		}
+		server.SetDeaf(false)
+		awaitMissed(t, server, frames)
+		if lost := r.counts.turnedAway.Load(); lost > 0 {
+			t.Errorf("%d count as lost", lost)
+		}
+		if !killed {
+			await.Until(t, "the spool's removal", func() bool { _, err := os.Stat(dir); return os.IsNotExist(err) })
+		}
+	}
+}
+
+func TestMissedFramesAreSyncedWhileTheyAreTried(t *testing.T) {
 	t.Parallel()
 	server := semtechtest.NewNetworkServer(t)
 	server.SetDeaf(true)
-	r := start(t, Config{SpoolDir: t.TempDir(), NetworkServer: server.Address()})
-	for range 2 * maxResent / 16 {
-		r.Push(slices.Repeat([]semtechtest.Packet{heardAs(onAir(t, frame.Plain, 0x26000001), 1)}, 16)...)
+	r := newResender(server.Address(), eui, semtech.NewThrottle(), new(resendCounters), slog.New(slog.DiscardHandler))
+	t.Cleanup(r.close)
+	r.counts.spoolLimit.Store(1 << 20)
+	m, now := &missedSpool{by: r, dir: t.TempDir(), lastID: leastID}, time.Now()
+	offerMissed(t, r, 3)
+	m.step(now)
+	defer m.close(now)
+	if toSync, err := m.spool.Tidy(now.Add(10 * time.Second)); err != nil || len(toSync) == 0 {
+		t.Errorf("nothing is to be synced, or %v", err)
 	}
-	log := r.stop()
+}
+
+func TestMissedFramesAreSentFromMemoryIfTheirSpoolCannotBeOpened(t *testing.T) {
+	t.Parallel()
+	server, file := semtechtest.NewNetworkServer(t), filepath.Join(t.TempDir(), "file")
+	if err := os.WriteFile(file, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	server.SetDeaf(true)
+	r, _ := keepMissed(t, server, filepath.Join(file, missedDir))
+	offerMissed(t, r, maxResent+5)
+	await.Until(t, "the rest to count as lost", func() bool { return r.counts.turnedAway.Load() == 5 })
+	server.SetDeaf(false)
+	awaitMissed(t, server, maxResent)
+}
+
+func TestWithNoForwarderAMetersNextFrameWaitsForItsMissedOne(t *testing.T) {
+	t.Parallel()
+	server := semtechtest.NewNetworkServer(t)
+	server.SetDeaf(true)
+	r, plain := start(t, Config{SpoolDir: t.TempDir(), NetworkServer: server.Address()}), onAir(t, frame.Plain, 0x26000001)
+	for tmst := range uint32(20) { // which take the agent seconds
+		r.Push(semtechtest.Heard(plain, 1, tmst, 868.1))
+		await.Until(t, "the outage to swallow it", func() bool { return server.Record().Unheard > int(tmst) })
+	}
+	server.SetDeaf(false)
+	r.Push(semtechtest.Heard(plain, 1, 20, 868.1))
+	wantFrames(t, server, plain, 21)
 	knownbug.Expect(t, "no-forwarder-drops-missed-frames", func() error {
-		if !strings.Contains(log, "never_passed=0 ") {
-			return errors.New("some frames will never reach the server")
+		if got := server.Record().Uplinks; got[len(got)-1].Tmst != 20 {
+			return errors.New("the live frame came first")
 		}
 		return nil
 	})
@@ -80,7 +186,7 @@ func TestAnEarlierAgentsSpoolForTheNetworkServerIsSentAndRemoved(t *testing.T) {
 	t.Parallel()
 	const frames = 40
 	config, server, then := Config{SpoolDir: t.TempDir()}, semtechtest.NewNetworkServer(t), time.Now().Add(-time.Minute)
-	leftover, plain := filepath.Join(config.SpoolDir, leftoverSpool), onAir(t, frame.Plain, 0x26000001)
+	leftover, plain := filepath.Join(config.SpoolDir, missedDir), onAir(t, frame.Plain, 0x26000001)
 	s, err := spool.Open(leftover, 1<<20, then)
 	for tmst := uint32(0); tmst < frames && err == nil; tmst++ {
 		rxpk, _ := json.Marshal(semtechtest.Heard(plain, 1, tmst, 868.1))

@@ -163,7 +163,7 @@ func spooledGateways(spoolDir string) (gateways []frame.EUI64) {
 	dirs, _ := os.ReadDir(filepath.Join(spoolDir, gatewaysDir)) // each listed gateway complains of such a disk
 	for _, d := range dirs {
 		dir := filepath.Join(spoolDir, gatewaysDir, d.Name())
-		if eui, err := frame.ParseEUI64(d.Name()); err == nil && (spool.HasSegments(dir) || spool.HasSegments(filepath.Join(dir, leftoverSpool)) || mayBeRecalled(dir)) {
+		if eui, err := frame.ParseEUI64(d.Name()); err == nil && (spool.HasSegments(dir) || spool.HasSegments(filepath.Join(dir, missedDir)) || mayBeRecalled(dir)) {
 			gateways = append(gateways, eui)
 		}
 	}

@@ -90,7 +90,7 @@ func apportion(room int64, shares []*share) {
 	for i, s := range shares {
 		counts := &s.counts.cluster
 		c := claim{opened: counts.opened.Load()} // first, since it is set last
-		c.has = max(counts.spoolBytes.Load(), counts.spoolClaim.Load())
+		c.has = max(counts.spoolBytes.Load(), counts.spoolClaim.Load()) + s.counts.server.spoolBytes.Load()
 		// What a spool holds shows how busy its gateway was before this run.
 		c.weight = max(s.weight, float64(c.has+counts.shelfBytes.Load())/spool.UsualReportBytes, 1)
 		claims[i], spare, free, weights = c, spare-max(c.has, equal), free-c.has, weights+c.weight

@@ -145,6 +145,16 @@ type Handle struct {
 // WasDeferred reports whether the entry is from a chunk that has had a turn already.
 func (h Handle) WasDeferred() bool { return h.deferred }
 
+// AsBacklog is for a report that has missed its prompt answer, and that the caller goes on holding. Tidy then has it synced.
+func (h Handle) AsBacklog() Handle {
+	if h.seg == nil {
+		return h
+	}
+	h.release()
+	h.backlog = true
+	return h.hold()
+}
+
 func (h Handle) hold() Handle {
 	h.seg.held.add(h.id)
 	if h.seg.heldCount++; h.backlog {
