@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/cluster/levels"
 	"fernmoor.example/reweave/internal/shard/counters"
 	"fernmoor.example/reweave/internal/shard/entry"
 	"fernmoor.example/reweave/internal/shard/erased"
@@ -119,11 +120,32 @@ func (e lateErasure) needsCutoffs(came entry.Came, layout *frame.Layout, data []
 	return isOld && e.cutoffs.Any(layout.NwkAddr(data), func(m erased.Cutoff) bool { return epochs.Date(came.Epoch, 0) <= m.Clock })
 }
 
-// renewalNeedsCutoffs reports whether a renewal would take a frame past the erasure of a meter that has no row to show it. The list goes by
-// offsets, and would have to keep every later erasure for as long as the frame waits. An earlier cutoff, whose clock may have been fast, must not judge it.
-func (e lateErasure) renewalNeedsCutoffs(offset uint64, addr frame.DevAddr) bool {
-	return e.erased.AnyAfterKept(offset) &&
-		!e.cutoffs.Any(addr.NwkAddr(), func(m erased.Cutoff) bool { return m.Clock < e.kept.AddedAt(offset) })
+// A renewal gives a kept frame a new offset, so the list no longer knows that it came before an erasure or a handover.
+// The list could keep its place only by keeping every later erasure for as long as the frame waits.
+
+// cutsOffKept reports whether a meter has been erased at a kept frame's address since it came. That meter may have no row to show it.
+func (e lateErasure) cutsOffKept(offset uint64, addr frame.DevAddr) bool {
+	return e.level.Has(levels.RenewalsHeedErasures) && e.erased.AnyAfterKept(offset) &&
+		e.cutoffs.Any(addr.NwkAddr(), func(m erased.Cutoff) bool { return m.Clock >= e.kept.AddedAt(offset) })
+}
+
+// precedesHandover reports whether keys at a kept frame's address have passed to another meter since it came. Their former holder may yet be erased.
+func (e lateErasure) precedesHandover(offset uint64, addr frame.DevAddr) bool {
+	if !e.level.Has(levels.RenewalsHeedErasures) {
+		return false
+	}
+	for r := range e.sessions.Find(addr) {
+		m := e.sessions.At(r)
+		if until, has := sessions.ClaimOf(m); has && !m.Live() && until != sessions.StillClaimed && e.erased.KeptBefore(until, offset) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayJudgeKept reports whether the cutoffs may take the list's place. An earlier one, whose clock may have been fast, must not.
+func (e lateErasure) mayJudgeKept(offset uint64, addr frame.DevAddr) bool {
+	return !e.cutoffs.Any(addr.NwkAddr(), func(m erased.Cutoff) bool { return m.Clock < e.kept.AddedAt(offset) })
 }
 
 // flagged returns a copy of some reports that the cutoffs will judge.

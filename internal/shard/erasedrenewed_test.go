@@ -9,6 +9,7 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/lab/knownbug"
+	"fernmoor.example/reweave/internal/shard/commandpb"
 	"fernmoor.example/reweave/internal/shard/record"
 )
 
@@ -140,8 +141,23 @@ func TestAnHeirsWaitKeepsNoFrameOfTheErasedHolderOfItsKeys(t *testing.T) {
 }
 
 func TestARenewalTakesNoFramePastAHandover(t *testing.T) {
+	for _, isErased := range []bool{false, true} {
+		r, gone, heir := newHeirsRig(t)
+		if r.passDays(2); isErased {
+			r.eraseAt(0, gone)
+		}
+		if r.answer(heir); isErased {
+			r.wantCounters(heir, 11)
+		} else {
+			r.wantCounters(heir, 10, 11)
+		}
+		r.checkFollower()
+	}
+}
+
+func TestAnErasureLongAfterAHandoverTakesTheFramesThatStillWait(t *testing.T) {
 	r, gone, heir := newHeirsRig(t)
-	r.passDays(2)
+	r.passDays(8)
 	r.eraseAt(0, gone)
 	r.answer(heir)
 	knownbug.Expect(t, "renewal-passes-a-handover", func() error {
@@ -150,4 +166,33 @@ func TestARenewalTakesNoFramePastAHandover(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// The cutoffs cannot judge such a frame: the address has an earlier one, or the erasure's time of day was behind.
+func TestANeighboursWaitTakesNoFramePastAnErasureThatLeftNoRow(t *testing.T) {
+	for _, c := range []struct {
+		erasedBefore bool
+		skew         time.Duration
+	}{{true, 0}, {false, -day}} {
+		r, m, gone := newNeighboursRig(t, frame.Lean, false)
+		r.passDays(2)
+		if r.put(gone); c.erasedBefore {
+			r.eraseAt(0, gone)
+		} else {
+			r.removeForGood(gone)
+		}
+		r.passDays(8)
+		r.offerHeard(r.now, gone, 0)
+		r.offerHeard(r.now, m, 0)
+		for _, listed := range [][]*commandpb.SessionRef{nil, gone.refs().Refs} {
+			r.execute(&commandpb.Command{UnixMs: (r.now + c.skew).Milliseconds(),
+				Op: &commandpb.Command_Erase{Erase: &commandpb.Erase{DevEuis: []uint64{gone.DevEui}, Sessions: listed, Epoch: uint32(r.epoch())}}})
+		}
+		r.passDays(10)
+		r.answer(m)
+		r.answer(gone)
+		if r.wantCounters(m, 0); len(r.readings) != 1 {
+			t.Errorf("with %+v, %d readings came", c, len(r.readings))
+		}
+	}
 }

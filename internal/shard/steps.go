@@ -106,7 +106,14 @@ func (d *delivery) renew(s *entry.Step, addr frame.DevAddr) {
 			return
 		}
 	}
-	if (lateErasure{d.parts}).renewalNeedsCutoffs(s.Number, addr) {
+	if late := (lateErasure{d.parts}); !late.cutsOffKept(s.Number, addr) {
+		d.renewAs(s, addr, d.erased.AnyAfterKept(s.Number) || late.precedesHandover(s.Number, addr))
+	}
+}
+
+// renewAs is told whether the frame loses a place by which the list would have known it for an erased meter's.
+func (d *delivery) renewAs(s *entry.Step, addr frame.DevAddr, losesPlace bool) {
+	if losesPlace && (lateErasure{d.parts}).mayJudgeKept(s.Number, addr) {
 		s.Report, s.Data = flagged(s.Report), flagged(s.Data)
 	}
 	kept.Renew(d.kept, s.Number, addr, s.Report, s.Data, d.clock)
@@ -124,7 +131,7 @@ func (d *delivery) renewOwn(s *entry.Step, layout *frame.Layout) error {
 	if !m.Live() || isErased(d.parts, &o) || slices.ContainsFunc(twins, func(r table.Row) bool { return d.erased.HasKept(d.sessions.At(r).EUI(), s.Number) }) {
 		d.renew(s, addr)
 	} else {
-		kept.Renew(d.kept, s.Number, addr, s.Report, s.Data, d.clock)
+		d.renewAs(s, addr, lateErasure{d.parts}.precedesHandover(s.Number, addr))
 	}
 	return nil
 }

@@ -10,6 +10,6 @@
 
 **Why it stays.** The leader could renew only the frames that bear the waiting session's MIC. But that search misses a frame whose counter lies far from the session's next, so readings would be lost for the sake of bytes that nobody can decrypt. That was argued, and not built.
 
-From level 6 on, [such a frame gives no reading](renewal-undoes-an-erasure.md). By a reading of the code, one that was kept before the erasure still can if its address has had an earlier erasure too.
+From level 6 on, [such a frame gives no reading](renewal-undoes-an-erasure.md). From level 7 on, one from before an erasure that knew its address [is not renewed at all](second-erasure-knows-no-address.md).
 
 **Test.** `TestAnErasedMetersFramesLeaveThoughItsNeighbourWaits` in `internal/core/shard` is expected to fail.

@@ -8,6 +8,8 @@
 
 **Cause.** The list of erasures tells the two meters' frames apart by their offsets, and a renewal gives a frame one from after the handover. [The flag](renewal-undoes-an-erasure.md) is set only if an erasure has already come.
 
-**Why it is open.** No fix was tried. A renewal could also flag a frame that came before a handover, which changes a rule of the shard.
+**Fix.** From level 7, a renewal also flags a frame that came before a handover at its address.
 
-**Test.** `TestARenewalTakesNoFramePastAHandover` in `internal/core/shard` is expected to fail.
+**What is left.** An erasure over three days after the handover finds no row of the former holder, and so leaves no cutoff at that address. That is the cause of [removal-hides-reports-from-erasure](removal-hides-reports-from-erasure.md) too.
+
+**Tests.** `TestARenewalTakesNoFramePastAHandover` in `internal/shard`. `TestAnErasureLongAfterAHandoverTakesTheFramesThatStillWait` is expected to fail.

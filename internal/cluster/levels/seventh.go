@@ -18,6 +18,8 @@ const (
 	MarkedLateCopies Rule = Seventh
 	// ReadingsOutOfTurn marks a reading that follows a later one of its session, or its session's replacement.
 	ReadingsOutOfTurn Rule = Seventh
+	// RenewalsHeedErasures renews no unproven kept frame past an erasure at its address, and flags one that is renewed past a handover.
+	RenewalsHeedErasures Rule = Seventh
 	// ShortImports packs the lists in an import's commands, lets it pass over the meters that have only one session,
 	// compresses new rows, and spares a put the cold archive while that has nothing but labels.
 	ShortImports Rule = Seventh

@@ -91,3 +91,28 @@ func TestAnErasureDividesABacklogWhoseReportsAreEachDatedOrGuessed(t *testing.T)
 		k.awaitReadings(3 * len(k.sent))
 	})
 }
+
+// The wait of a report does not fit waited_ms after 49.7 days.
+func TestAnErasureCoversABacklogOfTwoMonths(t *testing.T) {
+	scenario(t, 100, quietUndamagedFleet, func(c *cluster) {
+		const held, erasedAgo = 60 * 24 * time.Hour, 30 * 24 * time.Hour
+		for _, m := range c.active() {
+			m.stepClock(-m.skew)
+		}
+		k := c.newSecondChance(sim.AddrPrefix)
+		k.importKeys()
+		c.leap(held - erasedAgo)
+		c.settle()
+		k.eraseHalf()
+		k.importKeys()
+		c.leap(erasedAgo)
+		c.settle()
+		k.hearHalves(0, 0)
+		for _, s := range k.stations[:2] {
+			for _, o := range s.waiting[len(s.waiting)-len(k.sent):] {
+				o.heardAt -= held
+			}
+		}
+		k.awaitReadings(len(k.sent) - len(k.sent)/2)
+	})
+}

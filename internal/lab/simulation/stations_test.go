@@ -192,7 +192,8 @@ func (s *station) batchOf(offers []*offer) *api.ReportBatch {
 	waitMs := func(o *offer) int64 { return (s.Now() - o.heardAt).Milliseconds() }
 	oldest := slices.MinFunc(offers, func(a, b *offer) int { return cmp.Compare(a.heardAt, b.heardAt) })
 	datesEach := s.datesEach && waitMs(oldest) < math.MaxInt32
-	batch := &api.ReportBatch{WaitedMs: uint32(waitMs(oldest)), WaitUncertain: oldest.guessed}
+	batch := &api.ReportBatch{WaitedMs: uint32(min(waitMs(oldest), math.MaxUint32)), WaitUncertain: oldest.guessed}
+	batch.WaitedLongerS = uint32((waitMs(oldest) - int64(batch.WaitedMs)) / 1000)
 	for i, o := range offers {
 		datedBy := oldest
 		if batch.Reports = append(batch.Reports, o.Report); datesEach && i == 0 {
@@ -205,7 +206,7 @@ func (s *station) batchOf(offers []*offer) *api.ReportBatch {
 		s.c.excuseIfBackdated(o)
 	}
 	if oldest.guessed { // a station that has rebooted knows only of the time since
-		batch.WaitedMs, batch.GapsMs = 0, nil
+		batch.WaitedMs, batch.WaitedLongerS, batch.GapsMs = 0, 0, nil
 	}
 	return batch
 }
