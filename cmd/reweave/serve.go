@@ -30,7 +30,7 @@ type serveCmd struct {
 	DeadAfter    time.Duration `default:"60s" help:"How long a node may be silent before its replicas are rebuilt elsewhere."`
 	KeepVote     time.Duration `default:"10m" help:"How long an absent node keeps its vote, if no other takes its place. Until then it can return and stand in for a second failed node; afterwards the other two can reboot without it."`
 	SilenceAfter time.Duration `default:"30s" help:"How long all stations may be silent before that is a problem. Raise it only for a fleet whose meters all send at the same moments."`
-	Pulse        time.Duration `placeholder:"DURATION" help:"How long reports gather before they are written. Longer saves CPU. By default it follows the load, up to 72ms."`
+	Pulse        time.Duration `placeholder:"DURATION" help:"How long reports gather before they are written. Longer saves CPU. By default it follows the load, up to 100ms."`
 	LogLevel     slog.Level    `default:"info" help:"debug, info, warn or error."`
 }
 

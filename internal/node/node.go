@@ -19,6 +19,7 @@ import (
 	"fernmoor.example/reweave/internal/base/sparetime"
 	"fernmoor.example/reweave/internal/base/timing"
 	"fernmoor.example/reweave/internal/cluster/absence"
+	"fernmoor.example/reweave/internal/cluster/levels"
 	"fernmoor.example/reweave/internal/cluster/space"
 	"fernmoor.example/reweave/internal/cluster/topology"
 	"fernmoor.example/reweave/internal/node/admin"
@@ -253,11 +254,17 @@ func (n *Node) mostReplicas() uint32 {
 	return space.MostReplicas(n.Memory, lasting, len(n.replicas.Live()))
 }
 
+// wide is false while a forwarder feeds a network server, whose answers to meters have little time.
+func (n *Node) wide() bool {
+	top := n.layout.Get()
+	return len(top.Nodes) >= pulse.WideFrom && levels.Level(top.Level).Has(levels.WidePulse) && n.feeds.Forwarding() == api.Forwarding_FORWARDING_NONE
+}
+
 func (n *Node) phases() pulse.Config {
 	return pulse.Config{
 		Process: n.Process, Period: n.Pulse, Strained: n.atLeast(admit.Batch), Self: n.ID, Living: n.router.Living,
 		Answered: n.intake.Answered(), RoundTrip: n.mesh.RoundTrip, Rouse: n.intake.Rouse, Searching: n.searcher.Pool().Searching,
-		BehindAt: n.replicas.BehindAt,
+		BehindAt: n.replicas.BehindAt, Wide: n.wide,
 		Gather: func() int {
 			defer n.router.SendNotes()
 			defer n.searcher.SendWanted()

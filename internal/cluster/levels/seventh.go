@@ -23,6 +23,8 @@ const (
 	// ShortImports packs the lists in an import's commands, lets it pass over the meters that have only one session,
 	// compresses new rows, and spares a put the cold archive while that has nothing but labels.
 	ShortImports Rule = Seventh
+	// WidePulse lets a large cluster take a longer pulse than release 0.7 would follow.
+	WidePulse Rule = Seventh
 	// EarlyFrames reads version 3 of the frame, and lets a meter be registered with it.
 	EarlyFrames Rule = Seventh
 	// RescuesInRow has a session's row hold the rescues among its last 8 counters, in place of a count that nothing read.

@@ -16,8 +16,8 @@ import (
 	"fernmoor.example/reweave/internal/base/loop"
 )
 
-// readBytes is the most that one station is read in a pulse: about 400 reports.
-const readBytes = 32 << 10
+// readBytes is the most that one station is read in a pulse: about 600 reports, so the longest pulse does not limit its rate.
+const readBytes = 48 << 10
 
 // pollers serve the stations that speak api.StationProtocol, on the pulse.
 //

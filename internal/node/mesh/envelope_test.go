@@ -75,6 +75,22 @@ func TestPingsAndEnclosedMessagesShareThePulsesWrite(t *testing.T) {
 	}
 }
 
+func TestALatePulseCostsNoPingIfThePeerHasHadAnAnswer(t *testing.T) {
+	m, pass := tapped()
+	pass(period)
+	for range 10 {
+		m.Seal(timing.Ping, true)
+		writes := pass(30 * time.Millisecond)
+		m.Send(2, Reply)
+		if writes = append(writes, pass(timing.Ping-20*time.Millisecond)...); len(writes) != 2 {
+			t.Fatalf("from one pulse to the next, it wrote %v", writes)
+		}
+	}
+	if writes := pass(21 * time.Millisecond); len(writes) != 1 {
+		t.Errorf("when the pulse had stopped, and the answer was a ping's time old, it wrote %v", writes)
+	}
+}
+
 func TestAnIdleNodeWritesToAPeerOnceForEachPing(t *testing.T) {
 	m, pass := tapped()
 	pass(timing.Ping + time.Millisecond) // so the link's own timer comes just before each pulse

@@ -44,6 +44,7 @@ type link struct {
 	up        bool
 	queue     []byte
 	unflushed bool // something is queued for the next flush, and the writer does not know of it
+	wroteAt   time.Duration
 	pingedAt  time.Duration
 	probedAt  time.Duration
 	window    window
@@ -194,7 +195,9 @@ func (l *link) use(ctx context.Context, conn net.Conn) {
 			out = nil
 		}
 		l.mu.Lock()
-		out, l.queue, l.unflushed = l.queue, out[:0], false
+		if out, l.queue, l.unflushed = l.queue, out[:0], false; len(out) > 0 {
+			l.wroteAt = l.mesh.now()
+		}
 		l.mu.Unlock()
 		if len(out) == 0 {
 			continue
@@ -210,7 +213,8 @@ func (l *link) use(ctx context.Context, conn net.Conn) {
 func (l *link) ping(ctx context.Context) {
 	p := l.mesh.cfg.Process
 	for heardAt := p.Awake(); p.Awake()-heardAt < timing.Redial; {
-		next := l.pingIfDue(0)
+		grace := l.grace()
+		next := l.pingIfDue(-grace) + grace
 		l.flush()
 		if p.Wait(ctx, l.overflowed, next) || ctx.Err() != nil {
 			return
@@ -219,6 +223,17 @@ func (l *link) ping(ctx context.Context) {
 			heardAt = p.Awake()
 		}
 	}
+}
+
+// grace is how long an overdue ping waits for a Seal that is a little late, and so spares a write. The peer takes any
+// write for a ping, so it is never longer without one.
+func (l *link) grace() time.Duration {
+	if !l.mesh.patient.Load() {
+		return 0
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return min(max(l.wroteAt-l.pingedAt, 0), timing.Ping/2)
 }
 
 // pingIfDue queues a ping, and perhaps a probe, if it would be due within some time, or the peer has just been lost. It returns the time until the next is.

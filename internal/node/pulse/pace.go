@@ -20,14 +20,21 @@ const (
 	low
 	middle
 	top
+	// wide takes the place of top in a cluster where each pulse costs two writes and two reads for each of many peers.
+	wide
 )
 
+// WideFrom nodes make such a cluster. A node then talks to more peers than share its shards.
+const WideFrom = 10
+
 // The top period is the longest at which three separate machines deliver 99 readings in 100 within 150 ms.
+// The wide one is the longest that needs no pings between pulses. See journal/a-pulse-for-many-nodes.md.
 var gears = [...]struct {
 	period time.Duration
 	from   float64 // reports a second at one node
 }{
 	idle: {timing.ShardTick, 0}, low: {20 * time.Millisecond, 50}, middle: {40 * time.Millisecond, 1000}, top: {72 * time.Millisecond, 5000},
+	wide: {timing.Ping, 5000},
 }
 
 const (
@@ -52,8 +59,8 @@ type pace struct {
 // wishes has the time until which each gear is wanted.
 type wishes [len(gears)]time.Duration
 
-func (w *wishes) highest(now time.Duration) gear {
-	g := top
+func (w *wishes) highest(now time.Duration, most gear) gear {
+	g := most
 	for g > idle && now >= w[g] {
 		g--
 	}
@@ -78,17 +85,17 @@ func (p *pace) count(now time.Duration, reports int) {
 func (p *pace) hear(now time.Duration, wish gear) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.peers[min(wish, top)] = now + wishLasts
+	p.peers[min(wish, wide)] = now + wishLasts
 }
 
-// shift returns this node's wish, and the gear for the next pulse.
-func (p *pace) shift(now time.Duration, strained bool) (wish, chosen gear) {
-	if wish = p.own.highest(now); strained {
-		wish = top
+// shift returns this node's wish, which has a limit, and the gear for the next pulse.
+func (p *pace) shift(now time.Duration, strained bool, most gear) (wish, chosen gear) {
+	if wish = p.own.highest(now, most); strained {
+		wish = most
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	chosen = max(wish, p.peers.highest(now))
+	chosen = max(wish, p.peers.highest(now, wide))
 	p.idle.Store(chosen == idle)
 	return wish, chosen
 }

@@ -30,6 +30,8 @@ type Config struct {
 	Period time.Duration
 	// Strained reports whether reports queue for several periods anyway.
 	Strained func() bool
+	// Wide reports whether the cluster has WideFrom nodes, and may trade some promptness for fewer messages between them.
+	Wide func() bool
 	// BehindAt returns when a leader here last had work left over from its turn.
 	BehindAt func() time.Duration
 	Self     uint32
@@ -116,8 +118,11 @@ func (p *Pulse) proposeEvery(g gear, period time.Duration) time.Duration {
 func (p *Pulse) Run(ctx context.Context) {
 	clock := p.cfg.Process
 	for was := idle; ctx.Err() == nil; {
-		strained := p.cfg.Strained()
-		wish, g := p.pace.shift(clock.Now(), strained)
+		strained, most := p.cfg.Strained(), top
+		if p.cfg.Wide() {
+			most = wide
+		}
+		wish, g := p.pace.shift(clock.Now(), strained, most)
 		period := p.period(g, strained)
 		next := p.step.next(clock.Wall(), period, 0)
 		p.schedule.Store(&schedule{clock.Now() + next.Sub(clock.Wall()), period})

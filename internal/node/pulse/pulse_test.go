@@ -64,6 +64,7 @@ type testNode struct {
 	wake              func()
 	gathers, proposes int
 	searchEnds        time.Duration
+	wide              bool
 }
 
 func startNodes(world *virtual.World, count uint32) (nodes []*testNode) {
@@ -73,7 +74,7 @@ func startNodes(world *virtual.World, count uint32) (nodes []*testNode) {
 		living = append(living, id+1)
 		n.Pulse = New(Config{
 			Process: process, Self: id + 1, Living: func() []uint32 { return living }, Answered: answered,
-			Strained: func() bool { return false }, BehindAt: func() time.Duration { return -time.Hour },
+			Strained: func() bool { return false }, BehindAt: func() time.Duration { return -time.Hour }, Wide: func() bool { return n.wide },
 			RoundTrip: func(uint32) (time.Duration, bool) { return 0, true }, Rouse: func(wake func()) { n.wake = wake },
 			Gather: func() int {
 				reports := int(n.waiting)
@@ -121,6 +122,24 @@ func TestAllNodesFollowTheLoadOfTheBusiest(t *testing.T) {
 		for i, n := range nodes {
 			if max(n.gathers-c.gathers, c.gathers-n.gathers, n.proposes-c.proposes, c.proposes-n.proposes) > 2 {
 				t.Errorf("at %v reports a second, node %d gathered %d times and proposed %d times, want %d and %d", c.rate, i+1, n.gathers, n.proposes, c.gathers, c.proposes)
+			}
+		}
+	}
+}
+
+func TestAWideClusterTakesALongerPulseTogetherAndOnlyWhenItIsBusy(t *testing.T) {
+	world := virtual.NewWorld(1)
+	nodes := startNodes(world, 3)
+	for _, c := range []struct {
+		wide bool
+		rate float64
+		want time.Duration
+	}{{true, 2000, 40 * ms}, {true, 30_000, 100 * ms}, {false, 30_000, 72 * ms}} {
+		nodes[1].wide, nodes[1].rate = c.wide, c.rate // the others have yet to hear of the tenth node
+		world.Run(4*time.Second, func() bool { return false })
+		for i, n := range nodes {
+			if _, period := n.Next(); period != c.want {
+				t.Errorf("%+v: node %d has a pulse of %v", c, i+1, period)
 			}
 		}
 	}
