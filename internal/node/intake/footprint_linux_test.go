@@ -8,6 +8,8 @@ import (
 	"net"
 	"slices"
 	"testing"
+
+	"fernmoor.example/reweave/internal/base/prefetch"
 )
 
 // The footprint depends on names within crypto/tls, which a new release of Go may change.
@@ -28,12 +30,13 @@ func TestAFootprintHasTheKeysOfItsDirection(t *testing.T) {
 	c := &polled{stream: newRig(t, 1).connect(1), conn: conn, socket: socket}
 	c.findFootprints()
 	only := func(f, other footprint) int {
-		return len(slices.DeleteFunc(f[:], func(p place) bool { return p.size == 0 || slices.Contains(other[:], p) }))
+		return len(slices.DeleteFunc(f[:], func(p prefetch.Place) bool { return p == prefetch.Place{} || slices.Contains(other[:], p) }))
 	}
 	// Each has a cipher and its wrapper. Reading also has the station and a buffer.
-	if reading, writing := only(c.toRead, c.toWrite), only(c.toWrite, c.toRead); reading != 4 || writing != 2 {
+	if reading, writing := only(c.footprints[toRead], c.footprints[toWrite]), only(c.footprints[toWrite], c.footprints[toRead]); reading != 4 || writing != 2 {
 		t.Errorf("%d places are only for reading, and %d for writing", reading, writing)
 	}
-	warmToRead([]*polled{c})
-	warmToWrite([]*polled{c})
+	if conns := []*polled{c, {}, c, c}; !slices.Equal(slices.Collect(inTurn(conns, toRead)), conns) {
+		t.Error("fetching ahead changed whose turn it is")
+	}
 }

@@ -47,7 +47,6 @@ type poller struct {
 	decoder       decoder
 	receipt       api.Receipt
 	writer        framedWriter
-	warmed        byte // keeps the compiler from dropping the reads that only warm the cache
 }
 
 type polled struct {
@@ -58,7 +57,7 @@ type polled struct {
 	stopped bool   // reading
 	blocked bool   // the socket has unsent bytes
 
-	toRead, toWrite footprint
+	footprints [2]footprint
 }
 
 // pick returns the next poller in turn.
@@ -203,12 +202,10 @@ func (p *poller) read() {
 			p.turn = append(p.turn, c)
 		}
 	}
-	for some := range slices.Chunk(p.turn, warmAtOnce) {
-		p.warmed += warmToRead(some)
-		for _, c := range some {
-			if !c.stopped && !c.resting(now) {
-				p.readFrom(c)
-			}
+	for c := range inTurn(p.turn, toRead) {
+		if !c.stopped && !c.resting(now) {
+			c.station.recent.fetchNext()
+			p.readFrom(c)
 		}
 	}
 	clear(p.turn)
@@ -262,11 +259,8 @@ func (p *poller) write() {
 			p.turn = append(p.turn, c)
 		}
 	}
-	for some := range slices.Chunk(p.turn, warmAtOnce) {
-		p.warmed += warmToWrite(some)
-		for _, c := range some {
-			p.writeTo(c, now)
-		}
+	for c := range inTurn(p.turn, toWrite) {
+		p.writeTo(c, now)
 	}
 	clear(p.turn)
 }
