@@ -22,6 +22,8 @@ const (
 	// A collapse is followed by a rest this many times as long. One can take 7 ms in a
 	// virtual machine, whose host must first find the memory.
 	restFor = 50
+	// shortRest is for work that ends soon.
+	shortRest = 2
 )
 
 // onRequest reports whether the system gives huge pages to those who ask, and to no others.
@@ -33,7 +35,7 @@ var onRequest = sync.OnceValue(func() bool {
 // CollapseHeap moves the full parts of the process's memory to huge pages until ctx
 // ends. Advising the heap instead would fill its gaps, and make whoever touches a
 // new page wait while the kernel finds a huge one. It takes no rests while hurry reports true.
-// While idle does, it sees only to the arrays from Make.
+// A node that has become idle finishes the work with short rests, since nothing waits for it then, and looks no more until it is busy.
 func CollapseHeap(ctx context.Context, hurry, idle func() bool) {
 	if !onRequest() || !collapses() {
 		return
@@ -41,21 +43,26 @@ func CollapseHeap(ctx context.Context, hurry, idle func() bool) {
 	var arrays sync.WaitGroup
 	defer arrays.Wait()
 	arrays.Go(func() { owed.collapseAll(ctx) })
-	asked, passes := askedPages{}, 0
+	asked, passes, finished := askedPages{}, 0, false
 	loop.Every(ctx, loop.System, collapseEvery, func() {
 		passes++
 		if passes%rememberFor == 0 {
 			clear(asked)
 		}
+		resting := idle() && !hurry()
+		if resting && finished {
+			return
+		}
+		finished = resting
 		for page := range heapPages {
-			hurried := hurry()
-			if ctx.Err() != nil || !hurried && idle() {
+			switch hurried := hurry(); {
+			case ctx.Err() != nil:
 				return
-			}
-			switch {
 			case !asked.take(page, hurried):
 			case hurried:
 				collapse(page)
+			case idle():
+				collapseAndRest(ctx, page, shortRest)
 			default:
 				collapseAndRest(ctx, page, restFor)
 			}

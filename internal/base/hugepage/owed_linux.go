@@ -38,7 +38,6 @@ func (o *owedPages) take() []uintptr {
 
 // collapseAll works until ctx ends. It needs little rest, since it copies no more than was allocated.
 func (o *owedPages) collapseAll(ctx context.Context) {
-	const shortRest = 2
 	loop.Every(ctx, loop.System, collapseEvery, func() {
 		for _, page := range o.take() {
 			if ctx.Err() == nil && eighthsInUse(page) == 8 {
