@@ -147,6 +147,7 @@ func (s *server) newGRPCServer() *grpc.Server {
 		// A fixed window turns off the pings that would estimate one, which
 		// cost as much as a station's own messages.
 		grpc.StaticStreamWindowSize(1<<20), grpc.StaticConnWindowSize(4<<20),
+		grpc.WriteBufferSize(128<<10), // so that a pulse's batch takes one write. Only a connection that is writing has one
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
