@@ -254,17 +254,17 @@ func (n *Node) mostReplicas() uint32 {
 	return space.MostReplicas(n.Memory, lasting, len(n.replicas.Live()))
 }
 
-// wide is false while a forwarder feeds a network server, whose answers to meters have little time.
 func (n *Node) wide() bool {
 	top := n.layout.Get()
-	return len(top.Nodes) >= pulse.WideFrom && levels.Level(top.Level).Has(levels.WidePulse) && n.feeds.Forwarding() == api.Forwarding_FORWARDING_NONE
+	return len(top.Nodes) >= pulse.WideFrom && levels.Level(top.Level).Has(levels.WidePulse)
 }
 
 func (n *Node) phases() pulse.Config {
 	return pulse.Config{
 		Process: n.Process, Period: n.Pulse, Strained: n.atLeast(admit.Batch), Self: n.ID, Living: n.router.Living,
 		Answered: n.intake.Answered(), RoundTrip: n.mesh.RoundTrip, Rouse: n.intake.Rouse, Searching: n.searcher.Pool().Searching,
-		BehindAt: n.replicas.BehindAt, Wide: n.wide,
+		BehindAt: n.replicas.BehindAt, Rebuilt: n.replicas.Rebuilt, Wide: n.wide,
+		Prompt: func() bool { return n.feeds.Forwarding() != api.Forwarding_FORWARDING_NONE },
 		Gather: func() int {
 			defer n.router.SendNotes()
 			defer n.searcher.SendWanted()
@@ -276,9 +276,9 @@ func (n *Node) phases() pulse.Config {
 			}
 			n.mesh.Seal(period, steady)
 		},
-		Propose: func() {
+		Propose: func(turn pulse.Turn) {
 			n.router.Pulse()
-			n.replicas.Pulse()
+			n.replicas.Pulse(turn)
 		},
 		Answer: func() {
 			n.intake.Answer()

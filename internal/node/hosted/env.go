@@ -95,6 +95,7 @@ type env struct {
 	// importingUntil is a time of the Process, shortly after a shard last took many new sessions.
 	importingUntil atomic.Int64
 	behindAt       atomic.Int64 // see Set.BehindAt
+	rebuilt        atomic.Int64 // see Set.Rebuilt
 
 	extracts *unexplained.Extracts
 	unpacked *feed.Unpacked

@@ -87,6 +87,13 @@ func (h *Group) enqueue(r routing.Request) bool {
 	return true
 }
 
+// clientWaits reports whether the inbox has more than the search's requests.
+func (h *Group) clientWaits() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.ContainsFunc(h.inbox, func(r routing.Request) bool { return r.Kind == routing.Store || r.Kind == routing.Execute })
+}
+
 // tick gives a leader a turn though no request has come, for its deadlines and its claim.
 func (h *Group) tick() {
 	if h.Replica.Status().Leading {

@@ -51,6 +51,7 @@ func (t *term) mend(c *search.Copy) {
 	t.lastID++
 	if c.Number < held.Again && len(t.unsent)+t.leader.Full() <= maxUnsent && t.leader.Mend(t.env.Process.Now(), t.lastID, c.Report, c.Age, c.Referred) {
 		t.mending[t.lastID], t.delivering = c, true
+		t.env.rebuilt.Add(1)
 	} else {
 		t.env.Pool.Add(c)
 	}

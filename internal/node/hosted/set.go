@@ -16,6 +16,7 @@ import (
 
 	"fernmoor.example/reweave/internal/cluster/topology"
 	"fernmoor.example/reweave/internal/node/feedserver"
+	"fernmoor.example/reweave/internal/node/pulse"
 	"fernmoor.example/reweave/internal/node/routing"
 	"fernmoor.example/reweave/internal/replica"
 )
@@ -234,11 +235,16 @@ func (set *Set) Feeds(number uint32) (*feedserver.Replica, error) {
 }
 
 // Pulse gives a turn to each group that wants one.
-func (set *Set) Pulse() {
+func (set *Set) Pulse(turn pulse.Turn) {
 	for h := range set.All() {
-		h.pulse()
+		if turn == pulse.ForAll || h.clientWaits() {
+			h.pulse()
+		}
 	}
 }
+
+// Rebuilt counts the frames that the leaders have taken from the search, or mended for another shard, since the last call.
+func (set *Set) Rebuilt() int { return int(set.env.rebuilt.Swap(0)) }
 
 // BehindAt returns when a leader last had entries or kept frames left for its next turn.
 func (set *Set) BehindAt() time.Duration { return time.Duration(set.env.behindAt.Load()) }

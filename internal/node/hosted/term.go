@@ -210,6 +210,7 @@ func (t *term) try(now time.Duration, r routing.Request) {
 		t.answer(leader.Answer{To: id})
 	} else {
 		t.delivering = true
+		t.env.rebuilt.Add(1)
 	}
 }
 

@@ -9,6 +9,8 @@
 // A report therefore waits for the clock only once, before the first phase. Half way
 // through the period the leaders propose again. That takes in a straggler's reports, and
 // the frames that the search has rebuilt from this pulse's damaged copies, for which it waits a little.
+// That turn costs nearly half of all the syncs, writes to peers and wakings. So while a busy node's search rebuilds
+// few readings, they wait for the next pulse, and only clients' requests get the turn.
 //
 // Pulses begin on multiples of the period by one node's clock, which the others follow.
 package pulse
@@ -30,8 +32,10 @@ type Config struct {
 	Period time.Duration
 	// Strained reports whether reports queue for several periods anyway.
 	Strained func() bool
-	// Wide reports whether the cluster has WideFrom nodes, and may trade some promptness for fewer messages between them.
+	// Wide reports whether the cluster has WideFrom nodes, all of which can follow their pulse.
 	Wide func() bool
+	// Prompt reports whether meters wait for answers. No promptness is then given up for fewer messages.
+	Prompt func() bool
 	// BehindAt returns when a leader here last had work left over from its turn.
 	BehindAt func() time.Duration
 	Self     uint32
@@ -47,11 +51,20 @@ type Config struct {
 	Answered chan struct{}
 	// Searching reports whether damaged copies wait for their first search.
 	Searching func() bool
+	// Rebuilt counts the frames that the leaders have taken from the search since the last call.
+	Rebuilt func() int
 	// Rouse has wake called once, when a report has come.
 	Rouse func(wake func())
 	// Propose makes the second phase, on any goroutine, but one call at a time. Answer makes the third.
-	Propose, Answer func()
+	Propose func(Turn)
+	Answer  func()
 }
+
+// Turn says which leaders propose.
+type Turn bool
+
+// Those that have any work, or only those for which a client waits.
+const ForAll, ForClients Turn = true, false
 
 // Pulse is one node's.
 type Pulse struct {
@@ -59,6 +72,7 @@ type Pulse struct {
 	roll       rollCall
 	step       step
 	pace       pace
+	rebuilding rebuilding // Run's own
 	proposing  sync.Mutex
 	quickened  chan struct{}
 	roused     atomic.Bool
@@ -119,7 +133,7 @@ func (p *Pulse) Run(ctx context.Context) {
 	clock := p.cfg.Process
 	for was := idle; ctx.Err() == nil; {
 		strained, most := p.cfg.Strained(), top
-		if p.cfg.Wide() {
+		if p.cfg.Wide() && !p.cfg.Prompt() {
 			most = wide
 		}
 		wish, g := p.pace.shift(clock.Now(), strained, most)
@@ -134,6 +148,7 @@ func (p *Pulse) Run(ctx context.Context) {
 		was = g
 		reports := p.cfg.Gather()
 		p.pace.count(clock.Now(), reports)
+		p.rebuilding.count(clock.Now(), reports, p.cfg.Rebuilt())
 		var stamp []byte
 		if g > idle || reports > 0 {
 			stamp = append(p.step.stamp(clock.Wall()), byte(wish))
@@ -155,7 +170,7 @@ func (p *Pulse) rest(ctx context.Context, g gear, period time.Duration, next tim
 	began, steady := next.Add(-period), p.steady(g)
 	if steady && mayBeMissing(p.cfg.Living()) > 0 {
 		if p.await(ctx, began.Add(period/4)); p.roll.settleFor(p.cfg.Living()) {
-			p.propose()
+			p.propose(ForAll)
 		}
 	}
 	for at := began; ctx.Err() == nil; {
@@ -174,13 +189,17 @@ func (p *Pulse) rest(ctx context.Context, g gear, period time.Duration, next tim
 			return
 		}
 		if waiting := p.roll.close(next.Add(-period / 8)); !waiting && steady && !p.unsettled() {
+			if g >= top && !p.rebuilding.often() && !p.cfg.Prompt() && !p.cfg.Strained() {
+				p.propose(ForClients)
+				continue
+			}
 			p.awaitSearch(ctx, at, period)
 		}
 		if p.rerouting() && !p.cfg.Strained() { // a lost node's stations bring reports that are late already
 			p.pace.count(p.cfg.Process.Now(), p.cfg.Gather())
 			p.cfg.Tell(nil, next.Sub(at), false)
 		}
-		p.propose()
+		p.propose(ForAll)
 	}
 }
 
@@ -220,10 +239,10 @@ func (p *Pulse) Quickened() <-chan struct{} { return p.quickened }
 // Idle reports whether a request should be served at once, since no others will come to share its entry.
 func (p *Pulse) Idle() bool { return p.pace.idle.Load() }
 
-func (p *Pulse) propose() {
+func (p *Pulse) propose(turn Turn) {
 	p.proposing.Lock()
 	defer p.proposing.Unlock()
-	p.cfg.Propose()
+	p.cfg.Propose(turn)
 }
 
 // Gathered notes that a node has made its first phase. Its stamp is the cluster's time (8 bytes) and the gear that it wishes for (1).
@@ -233,7 +252,7 @@ func (p *Pulse) Gathered(node uint32, stamp []byte) {
 		p.pace.hear(p.cfg.Process.Now(), gear(stamp[stampBytes]))
 	}
 	if p.Idle() || p.roll.hear(wall, node, living) {
-		p.propose()
+		p.propose(ForAll)
 	}
 	if !p.setsTheTime(node, living) {
 		return

@@ -64,13 +64,15 @@ type testNode struct {
 	wake              func()
 	gathers, proposes int
 	searchEnds        time.Duration
-	wide              bool
+	wide, prompt      bool
+	rebuilds          int // in a pulse
+	turnsForAll       int
 }
 
 func startNodes(world *virtual.World, count uint32) (nodes []*testNode) {
 	var living []uint32
 	for id := range count {
-		n, process, answered := new(testNode), world.NewProcess(), loop.NewBell()
+		n, process, answered := &testNode{rebuilds: 100}, world.NewProcess(), loop.NewBell()
 		living = append(living, id+1)
 		n.Pulse = New(Config{
 			Process: process, Self: id + 1, Living: func() []uint32 { return living }, Answered: answered,
@@ -89,7 +91,13 @@ func startNodes(world *virtual.World, count uint32) (nodes []*testNode) {
 					}
 				}
 			},
-			Propose: func() { n.proposes++ }, Answer: func() {}, Searching: func() bool { return world.Now() < n.searchEnds },
+			Prompt: func() bool { return n.prompt }, Rebuilt: func() int { return n.rebuilds },
+			Propose: func(turn Turn) {
+				if n.proposes++; turn == ForAll {
+					n.turnsForAll++
+				}
+			},
+			Answer: func() {}, Searching: func() bool { return world.Now() < n.searchEnds },
 		})
 		nodes = append(nodes, n)
 		process.Go(func() { n.Run(context.Background()) })
@@ -141,6 +149,32 @@ func TestAWideClusterTakesALongerPulseTogetherAndOnlyWhenItIsBusy(t *testing.T) 
 			if _, period := n.Next(); period != c.want {
 				t.Errorf("%+v: node %d has a pulse of %v", c, i+1, period)
 			}
+		}
+	}
+}
+
+func TestTheSecondTurnIsOnlyForClientsWhileLittleIsRebuilt(t *testing.T) {
+	world := virtual.NewWorld(1)
+	n := startNodes(world, 3)[0]
+	for _, c := range []struct {
+		rate     float64
+		rebuilds int
+		prompt   bool
+		after    time.Duration
+		turns    int // in each pulse
+	}{
+		{30_000, 12, false, 5 * time.Second, 1},
+		{30_000, 12, true, 100 * ms, 2},
+		{30_000, 200, false, 150 * ms, 2},
+		{30_000, 12, false, 5 * time.Second, 1},
+		{2000, 0, false, 5 * time.Second, 2},
+	} {
+		n.rate, n.rebuilds, n.prompt = c.rate, c.rebuilds, c.prompt
+		world.Run(c.after, func() bool { return false })
+		n.gathers, n.proposes, n.turnsForAll = 0, 0, 0
+		world.Run(time.Minute, func() bool { return n.gathers == 20 })
+		if want := 20 * c.turns; n.turnsForAll < want-2 || n.turnsForAll > want+2 || n.proposes < 38 {
+			t.Errorf("%+v: 20 pulses had %d turns, and %d of them for all", c, n.proposes, n.turnsForAll)
 		}
 	}
 }
