@@ -99,7 +99,9 @@ func (g *glimpses) run(now time.Duration) {
 	}
 }
 
+// warm reads the sessions at some addresses, and their traces.
 func (g *glimpses) warm(addrs []frame.NwkAddr) {
+	g.warmMeters(len(addrs), func(i int) frame.NwkAddr { return addrs[i] })
 	for _, addr := range addrs {
 		for r := range g.shard.Sessions.FindNwkAddr(addr) {
 			g.ahead.AddBytes(g.shard.Sessions.At(r))

@@ -250,7 +250,6 @@ func (l *Leader) Consider(addr frame.NwkAddr, r record.Report) (*record.Finding,
 func (l *Leader) Warm(addrs []frame.NwkAddr) {
 	for some := range slices.Chunk(addrs, table.WarmBatch) {
 		l.warmed += l.recent.warm(some)
-		l.warmMeters(len(some), func(i int) frame.NwkAddr { return some[i] })
 		l.glimpses.warm(some)
 	}
 }

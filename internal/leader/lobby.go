@@ -97,7 +97,7 @@ func (s *searches) tendLobby(clock time.Duration, pace Pace) {
 			batch := queue[from:min(from+table.WarmBatch, due)]
 			s.warmVisitors(batch)
 			for _, v := range batch {
-				if s.takeTurn(v, i == 0 && pace.Choosy) && i+1 < len(s.lobby) {
+				if s.takeTurn(v, i == 0 && (pace.Choosy || !v.faint && v.Lead == Advertised)) && i+1 < len(s.lobby) {
 					s.lobby[i+1] = append(s.lobby[i+1], v)
 				}
 			}
@@ -119,7 +119,8 @@ func (s *searches) warmVisitors(batch []visitor) {
 	s.warmed += s.shard.Arrivals.Warm(hashes)
 }
 
-// takeTurn reports whether the copy needs another. Answers are late in an overload, so it is then patient with one that awaits its own.
+// takeTurn reports whether the copy needs another. It is patient with one whose answer may be late, as any is in an overload.
+// An advertised copy's takes four or five pulses even on a calm cluster: to a replica, to its leader, through the log, and back.
 func (s *searches) takeTurn(v visitor, patient bool) (again bool) {
 	switch {
 	case v.faint && !s.shard.Arrivals.Has(v.hashes[:]):

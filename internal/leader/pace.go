@@ -168,14 +168,15 @@ func (s *searches) warmRequests(requests []*SearchRequest) {
 		hashes = arrivals.AppendHashes(hashes, r.Report.Frame())
 	}
 	s.warmed += s.shard.Arrivals.Warm(hashes)
-	s.warmMeters(len(waiting), func(i int) frame.NwkAddr { return waiting[i].addr })
-	if s.glimpses.waiting {
-		addrs := make([]frame.NwkAddr, 0, len(space))
-		for _, r := range waiting {
-			addrs = append(addrs, r.addr)
-		}
-		s.glimpses.warm(addrs)
+	if !s.glimpses.waiting {
+		s.warmMeters(len(waiting), func(i int) frame.NwkAddr { return waiting[i].addr })
+		return
 	}
+	addrs := make([]frame.NwkAddr, 0, len(space))
+	for _, r := range waiting {
+		addrs = append(addrs, r.addr)
+	}
+	s.glimpses.warm(addrs)
 }
 
 func (r *SearchRequest) waits() bool {

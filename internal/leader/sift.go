@@ -95,6 +95,9 @@ func (s *sieve) resemblanceOf(r table.Row, scope scope) (best resemblance) {
 		if best = max(best, s.compare(stream, trace, next, siftedCounters)); best == certainlyLike {
 			break
 		}
+		if scope.isUsual() {
+			continue
+		}
 		// These are the other counters that elsewhere calls likely.
 		for _, mark := range s.Bookmarks.Of(m.ID(), len(trace)) {
 			best = max(best, s.compare(stream, mark, next+uint32(1-mark.Gap(next)), 2))

@@ -115,3 +115,14 @@ func TestAPressedLeaderWaitsLongerForAReferralsAnswer(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyThatOtherNodesLookUpWaitsLongerForItsAnswer(t *testing.T) {
+	r, crowd := newCrowd(t)
+	r.lookUpGives = leader.Advertised
+	r.offer(damaged(r.heard(crowd[0], 120, 0)))
+	for waited := timing.SiblingsCome; waited < timing.Hold/2; waited += timing.SiblingsCome {
+		if r.wait(timing.SiblingsCome); (len(r.searches) == 1) != (waited > timing.Hold/3) {
+			t.Errorf("after %v it has had %d searches", waited, len(r.searches))
+		}
+	}
+}

@@ -227,7 +227,7 @@ func (t *trials) window(reach Reach) {
 		distance, meter int
 		next            uint32
 	}
-	choices := make([]choice, 0, 16)
+	choices := make([]choice, 0, 64) // a crowded address, with each meter in its several ways
 	for i := range t.meters {
 		m := &t.meters[i]
 		near := m.Odds == Expected && t.IsNear(m.Next) && m.Session.Profile == t.layout.SentBy(m.Session).Profile()

@@ -152,8 +152,7 @@ func (w *Worker) identify() (putOff bool) {
 const furtherWork, crowdFrom = 5_000, 3
 
 func (w *Worker) pickFurther() {
-	elsewhere := func(s infer.Sender) bool { return s.Elsewhere != nil }
-	if len(w.senders) < crowdFrom || w.copy.again() || slices.ContainsFunc(w.senders, elsewhere) {
+	if len(w.senders) < crowdFrom || w.copy.again() {
 		w.pick(w.picker.Pick)
 	} else if a := &w.prices.crowd; a.allows(w.cfg.Level()) {
 		if a.add(int64(-furtherWork * len(w.senders) * len(w.copies))); w.pick(w.picker.Pick) {
