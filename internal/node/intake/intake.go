@@ -17,6 +17,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/base/admit"
 	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/base/prefetch"
 	"fernmoor.example/reweave/internal/cluster/fitness"
 	"fernmoor.example/reweave/internal/cluster/shardmap"
 	"fernmoor.example/reweave/internal/cluster/topology"
@@ -286,11 +287,16 @@ func (in *Intake) Answer() {
 	in.pollers.write()
 }
 
+// fetchAhead reports take about as long to answer as a cache miss does.
+const fetchAhead = 6
+
 // answer is for reports that came in one pulse, from since until they were sent.
 func (in *Intake) answer(senders []sender, refused []leader.Refused, since, sent time.Duration) {
 	now, acked := in.now(), uint64(0)
 	slices.SortFunc(refused, func(a, b leader.Refused) int { return a.Index - b.Index })
 	for i := 0; i < len(senders); {
+		// In a large cluster each report is of another stream, which has left this core's cache.
+		prefetch.Of(senders[min(i+fetchAhead, len(senders)-1)].stream).Fetch()
 		from, reason, end := senders[i], taken, len(senders)
 		if len(refused) > 0 && refused[0].Index == i {
 			reason, refused = refused[0].Reason, refused[1:]

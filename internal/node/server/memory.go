@@ -64,20 +64,24 @@ func (h heap) headroom(memory uint64) uint64 {
 	unused := max(min(memory/3, roomy), h.live) - h.live
 	surge := 5 * (max(h.scanned, usualScanned) - usualScanned)
 	storm := min(4*h.scanned, h.live/16, 2*least) // with only the least, marking takes a tenth of a storm's CPU
-	wanted := max(h.live/32, storm, min(surge, memory/8), min(max(5*h.scanned, min(seconds*h.churn, most/2)), unused))
+	// Marking slows down as the heap outgrows the caches, and a node with so many meters has more reports.
+	vast := min(8*h.scanned, (max(h.live, roomy)-roomy)/6)
+	wanted := max(h.live/32, storm, vast, min(surge, memory/8), min(max(5*h.scanned, min(seconds*h.churn, most/2)), unused))
 	return max(least, min(wanted, most, space.GarbageRoom(memory, h.live)))
 }
 
-// limit is the most that the runtime should hold of the system's memory, given what
-// it needs beside the heap. Without one it keeps a tenth more than the heap can
-// use, which for a large fleet is over half a gigabyte. It collects 3% under a
-// limit, which must not come out of the headroom: past 16 GB it would take it all.
-func (h heap) limit(headroom, beside uint64) int64 {
+// limit is the most that the runtime should hold of the system's memory, given what it needs beside the heap.
+// Without one it keeps a tenth more than the heap can use, which for a large fleet is over half a gigabyte.
+//
+// It gives back what is free within 5% of a limit. That must not be the headroom, which would be given back and faulted
+// in again, on small pages, in every cycle. Only a node with no room for more pays that, and its limit just allows for the 3% under it at which Go collects.
+func (h heap) limit(headroom, beside, room uint64) int64 {
 	const large = 4 << 30
 	if h.live < large {
 		return math.MaxInt64
 	}
-	return int64((h.live+headroom)*100/97 + beside)
+	tight, easy := (h.live+headroom)*100/97+beside, (h.live+headroom+beside)*100/95
+	return int64(max(tight, h.live+min(easy-h.live, room)))
 }
 
 // paceCollector keeps to that headroom and limit, unless the environment sets its own.
@@ -96,7 +100,8 @@ func (s *server) paceCollector(ctx context.Context) {
 	loop.Every(ctx, loop.System, time.Second/samplesPerSecond, func() {
 		metrics.Read(samples)
 		total := samples[2].Value.Uint64()
-		if s.node.Load().Importing() { // room for its garbage would cost more to get and give back than it saves
+		importing := s.node.Load().Importing()
+		if importing { // room for its garbage would cost more to get and give back than it saves
 			allocated = total
 		}
 		h.observe(samples[0].Value.Uint64(), samples[1].Value.Uint64(), total-allocated)
@@ -104,7 +109,11 @@ func (s *server) paceCollector(ctx context.Context) {
 		headroom := h.headroom(machine)
 		if !limited {
 			beside := samples[3].Value.Uint64() - samples[4].Value.Uint64() - samples[5].Value.Uint64() - samples[6].Value.Uint64()
-			debug.SetMemoryLimit(h.limit(headroom, beside))
+			room := space.GarbageRoom(machine, h.live)
+			if importing { // it reaches any limit, and so sets the node's peak
+				room = 0
+			}
+			debug.SetMemoryLimit(h.limit(headroom, beside, room))
 		}
 		percent := min(max(100*headroom/(1+h.live), 3), 400)
 		if percent != last {
