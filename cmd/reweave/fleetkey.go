@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/ops/meterlist"
 )
 
 const byteOrderMark = "\ufeff"
@@ -74,9 +75,9 @@ func (c *frameTagKeysCmd) Run() error {
 
 // readEUIs reads all before anything is printed, so that no factory gets a part of a list.
 func readEUIs(list io.Reader) (meters []frame.EUI64, _ error) {
-	text := bufio.NewReader(list)
-	if start, _ := text.Peek(len(byteOrderMark)); string(start) == byteOrderMark {
-		_, _ = text.Discard(len(start))
+	text, err := meterlist.Text(list)
+	if err != nil {
+		return nil, err
 	}
 	rows := csv.NewReader(text)
 	rows.FieldsPerRecord, rows.LazyQuotes, rows.ReuseRecord = -1, true, true

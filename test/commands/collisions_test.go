@@ -135,6 +135,10 @@ func TestConformantMetersNeedTheFleetKey(t *testing.T) {
 	s.refused("meters import fleet.csv", "--fleet-key")
 	s.write("short.key", "0011")
 	s.refused("frame tag-keys fleet.csv --fleet-key short.key", "32 hex digits")
+	s.write("fleet.csv.gz", "\x1f\x8b\x08\x00\x00\x00\x00\x00")
+	s.refused("frame tag-keys fleet.csv.gz --fleet-key "+newFleetKey(t), "compressed")
+	s.write("unicode.txt", "\xff\xfe"+strings.Join(strings.Split("70b3d57ed0000001\r\n", ""), "\x00")+"\x00") // as Excel saves Unicode Text
+	s.run("frame tag-keys unicode.txt --fleet-key "+newFleetKey(t), "70b3d57ed0000001,")
 }
 
 func TestOnlyFormatsThatShowTheirTagsCanBeConformant(t *testing.T) {

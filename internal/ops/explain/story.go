@@ -74,7 +74,7 @@ var reasons = map[api.Reason]string{
 	api.Reason_REASON_UNKNOWN_METER: "No live session had the address when the frame came. Register the meter's current session.",
 	api.Reason_REASON_BAD_TAG: "The frame was intact, but no session at its address verifies it. " +
 		"Check the registered keys, profile, port, and confirmed and ADR bits against the meter's.",
-	api.Reason_REASON_UNCONFIRMED: "The frame has only a MIC, which is too little for a counter that was not expected. " +
+	api.Reason_REASON_UNCONFIRMED: "The counter was not expected, and one frame cannot prove it. " +
 		"It is kept until a second frame bears it out. If none does, check the registered keys.",
 	api.Reason_REASON_COUNTER_TOO_OLD: "The counter is closed. This may be a late frame, or a new one of a meter that has restarted.",
 	api.Reason_REASON_ONLY_IF_KEPT:    "A handover has closed the counter. The reading is delivered only if a copy was already waiting for the keys.",

@@ -58,7 +58,7 @@ type gatewayRow struct {
 }
 
 func readGateways(r io.Reader, need Addresses) (Gateways, error) {
-	text, err := decoded(r)
+	text, err := Text(r)
 	if err != nil {
 		return nil, err
 	}

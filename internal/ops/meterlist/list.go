@@ -79,7 +79,7 @@ type row struct {
 
 // scan calls visit for each row, until it returns false.
 func (l *List) scan(r io.Reader, visit func(row) bool) error {
-	text, err := decoded(r)
+	text, err := Text(r)
 	if err != nil {
 		return err
 	}

@@ -37,7 +37,7 @@ func (r Rules) Has(deviceType string) bool { return r.of(deviceType) != nil }
 // ReadRules reads a CSV file with a type and its settings in each row.
 // An empty cell leaves a setting as d has it.
 func ReadRules(r io.Reader, d Defaults) (Rules, error) {
-	text, err := decoded(r)
+	text, err := Text(r)
 	if err != nil {
 		return nil, err
 	}

@@ -16,8 +16,8 @@ var (
 	errNotText  = errors.New("this is not text: unpack it if it is compressed or an archive, or else save it as CSV UTF-8")
 )
 
-// decoded returns a file's text, in a buffer that holds a whole row.
-func decoded(r io.Reader) (*bufio.Reader, error) {
+// Text returns a list's text, in a buffer that holds a whole row.
+func Text(r io.Reader) (*bufio.Reader, error) {
 	text := bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), maxRowBytes)
 	start, err := text.Peek(4096)
 	switch {
