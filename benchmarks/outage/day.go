@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -117,6 +118,7 @@ func (d *day) fillSpools(ctx context.Context, fleet *sim.Fleet) error {
 	kept, givenUp, bytes := d.spooled()
 	d.figures.Spooled, d.figures.GivenUp, d.figures.SpoolBytesPerReport = kept, givenUp, share(bytes, kept)
 	d.logf("Spooled %d reports, and gave up %d.", kept, givenUp)
+	runtime.GC() // so that the drain has memory to reuse, and no collection is about to begin
 	d.cut.Store(false)
 	return err
 }

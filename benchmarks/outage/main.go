@@ -48,6 +48,7 @@ type cli struct {
 	Passes  time.Duration `default:"5m" help:"Wait at most so long for second passes afterwards."`
 
 	SpoolMB  float64 `default:"1125" help:"The cluster's part of a spool, if the stations heard 50 reports a second on average. It is scaled to what they do hear. The default is for 1.5 GB beyond the reserve."`
+	MemoryGB int64   `help:"Collect no garbage until this program has so much memory. Its pauses are part of every wait."`
 	Spools   string  `default:"/dev/shm" help:"Where the spools lie. They should not share a disk with the nodes."`
 	Dir      string  `help:"Keep the cluster's files in this new directory."`
 	Progress bool    `help:"Print each step, and the timeline, on standard error."`
@@ -65,9 +66,14 @@ const (
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	debug.SetGCPercent(400) // thousands of agents share this heap, and each collection holds them all up
 	var c cli
-	kong.Parse(&c).FatalIfErrorf(c.run(ctx))
+	command := kong.Parse(&c)
+	// Thousands of agents share this heap, and each collection holds them all up.
+	if debug.SetGCPercent(400); c.MemoryGB > 0 {
+		debug.SetGCPercent(-1)
+		debug.SetMemoryLimit(c.MemoryGB * 1e9)
+	}
+	command.FatalIfErrorf(c.run(ctx))
 }
 
 func (c *cli) logf(format string, args ...any) {

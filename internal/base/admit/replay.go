@@ -49,8 +49,9 @@ const (
 	nearlyFull = 0.9
 	// A word reaches wordLasts ahead, since it may be two rounds old when it is used.
 	wordLasts = 300 * time.Millisecond
-	// A node's rate begins at firstRate reports a second. Below leastRate, backlog would only keep a busy cluster's spools full.
-	leastRate, firstRate = 500, 2 * StationPace
+	// A node's rate begins at firstEach reports a second for each station, within firstRate and mostFirstRate. It takes a second
+	// to double, and one core can take the most. Below leastRate, backlog would only keep a busy cluster's spools full.
+	leastRate, firstRate, firstEach, mostFirstRate = 500, 2 * StationPace, 50, 15 * StationPace
 )
 
 // Replay paces one node's stations. The zero value has granted nothing.
@@ -71,7 +72,7 @@ func (r *Replay) Round(elapsed time.Duration, load float64, lines Lines, station
 	for _, peer := range peers {
 		load, afforded, packs = max(load, peer.Load), min(afforded, peer.Afforded), append(packs, peer.Pack)
 	}
-	r.adjust(max(elapsed, time.Millisecond).Seconds(), load, lines)
+	r.adjust(max(elapsed, time.Millisecond).Seconds(), load, lines, len(stations))
 	elapsed = min(max(elapsed, time.Millisecond), wordLasts)
 	budget := r.rate * elapsed.Seconds()
 	granted := relieve(stations, elapsed, budget/2)
@@ -91,12 +92,13 @@ func (r *Replay) Round(elapsed time.Duration, load float64, lines Lines, station
 
 // adjust sets the rate a little over what the lines are served while they are short, and under it while they are long or any node is crowded.
 // A turn takes half a second to bring its reports, so a rate that sought the cluster's pace by itself would swing.
-func (r *Replay) adjust(seconds, crowding float64, lines Lines) {
+func (r *Replay) adjust(seconds, crowding float64, lines Lines, stations int) {
 	const gain, servedLasts = 0.45, 0.5 // in e-folds for each 1 of load, and in seconds
 	r.served += (float64(lines.Sent-r.sent)/seconds - r.served) * min(seconds/servedLasts, 1)
 	r.load += (min(crowding, 3) - r.load) * min(seconds/wordLasts.Seconds(), 1)
 	load := max(2*r.load-1, lines.Wait.Seconds()/usualLine.Seconds())
-	r.rate, r.sent = max(r.served*math.Exp(gain*(1-load)), firstRate*(1-load), leastRate), lines.Sent
+	first := float64(min(max(firstEach*stations, firstRate), mostFirstRate))
+	r.rate, r.sent = max(r.served*math.Exp(gain*(1-load)), first*(1-load), leastRate), lines.Sent
 }
 
 // relieve gives the fullest spools a turn of their own, and returns how many reports that is.

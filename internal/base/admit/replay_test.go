@@ -103,6 +103,21 @@ func TestStationsReplayTheSameSecondsAsFastAsTheClusterHasRoom(t *testing.T) {
 	}
 }
 
+func TestAFleetsBacklogSoonFillsALargeClusterAndSwampsNoSmallOne(t *testing.T) {
+	for _, room := range []float64{40_000, 500_000} {
+		c := &replaying{room: room}
+		for i := range 1800 {
+			c.stations = append(c.stations, newSpooler(i%3, 50, time.Hour))
+		}
+		var longest time.Duration
+		c.run(4*time.Second, func() { longest = max(longest, c.lines[0].Wait) })
+		before := c.lines[0].Sent
+		if c.run(time.Second, func() {}); float64(3*(c.lines[0].Sent-before)) < 0.8*room || longest > LongestLine {
+			t.Errorf("with room for %.0f, the fifth second had %d, and backlog waited %v", room, 3*(c.lines[0].Sent-before), longest)
+		}
+	}
+}
+
 func TestNoOddStationHoldsUpTheOthers(t *testing.T) {
 	const outage = 20 * time.Minute
 	for name, spoil := range map[string]func(*spooler){
