@@ -147,6 +147,11 @@ func (r *round) send(ctx context.Context, reports []*peerpb.Unexplained) (refuse
 		})
 	}
 	_ = asking.Wait() // none of them fails
+	for i, id := range nodes {
+		if len(left[i]) > 0 {
+			r.refusals[id]++
+		}
+	}
 	refused = map[string]bool{}
 	for _, u := range slices.Concat(left...) {
 		refused[string(u.Report)] = true

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"fernmoor.example/reweave/internal/base/admit"
 	"fernmoor.example/reweave/internal/base/loop"
 	"fernmoor.example/reweave/internal/base/sparetime"
+	"fernmoor.example/reweave/internal/base/timing"
 	"fernmoor.example/reweave/internal/cluster/peerpb"
 	"fernmoor.example/reweave/internal/derived/arrivals"
 	"fernmoor.example/reweave/internal/leader"
@@ -57,6 +59,9 @@ type round struct {
 	// The search has been given the groups since before.
 	groups []unexplained.Group
 	before survey
+	// These count the offers that were not taken whole, and the searches that had to be repeated.
+	refusals map[uint32]int
+	lost     int
 
 	isNoise func(record.Report, *frame.Layout) bool
 	// late has the reports that came late, which may lack a sibling, or lie behind their meters' counters. keyed has those that new keys may explain,
@@ -88,7 +93,10 @@ func (r *round) settle(ctx context.Context) error {
 			}
 		}
 		offered = false
-		return r.awaitSearches(ctx, r.before)
+		if whole, err = r.awaitSearches(ctx, r.before); !whole {
+			r.lost++
+		}
+		return whole, err
 	})
 	if r.groups = nil; err != nil {
 		return err
@@ -109,6 +117,17 @@ func (r *round) settle(ctx context.Context) error {
 	}
 	loop.Sleep(ctx, r.Process, lookEvery) // or the next round would read them again
 	return err
+}
+
+// log tells an operator why passes stay owed, if a round has been slow.
+func (r *round) log(ctx context.Context, groups int) {
+	const usual = 4 * timing.Hold
+	level, took := slog.LevelDebug, r.Process.Now()-r.began
+	if took > usual {
+		level = slog.LevelInfo
+	}
+	r.Logger.Log(ctx, level, "a round of second passes", "passes", len(r.owed), "reports", r.seeds, "groups", groups, "took_s", took.Seconds(),
+		"worked_s", r.worked.Seconds(), "waited_s", r.waited.Seconds(), "refusals_by_node", r.refusals, "searches_lost", r.lost, "error", r.err)
 }
 
 // work does a piece in spare time.

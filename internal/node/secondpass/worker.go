@@ -87,9 +87,6 @@ func (w *Worker) Run(ctx context.Context) {
 		pause = lookEvery
 		for ; len(open) > 0 && loop.Try(open[0].ended); open = open[1:] {
 			r := open[0]
-			if r.err != nil {
-				w.Logger.Debug("a second pass waits", "error", r.err)
-			}
 			resumeAt = max(resumeAt, w.Process.Now()+failures.after(r.err, r.worked, r.waited))
 		}
 		if nodes := w.Router.InReach(); !slices.Equal(nodes, inReach) { // which may have ended the cause
@@ -98,7 +95,7 @@ func (w *Worker) Run(ctx context.Context) {
 		if w.Process.Now() < resumeAt || len(open) == mostRounds {
 			continue
 		}
-		r := &round{Worker: w, began: w.Process.Now(), ended: make(chan struct{})}
+		r := &round{Worker: w, began: w.Process.Now(), ended: make(chan struct{}), refusals: map[uint32]int{}}
 		if r.owed = w.goOn(w.ready(ctx), open); len(r.owed) == 0 {
 			continue
 		}
@@ -107,13 +104,13 @@ func (w *Worker) Run(ctx context.Context) {
 		r.worked = (w.Spare.Spent(admit.SecondPass) - spent) / time.Duration(max(1, w.Cores))
 		r.waited = max(0, w.Process.Now()-r.began-r.worked)
 		w.payFor(r)
-		w.Logger.Debug("a round of second passes", "passes", len(r.owed), "reports", r.seeds, "groups", len(r.groups), "took", w.Process.Now()-r.began)
 		if r.err == nil && slices.ContainsFunc(r.owed, (*owed).hasMore) {
 			pause = 0
 		}
 		open = append(open, r)
 		settling.Go(func() {
 			defer close(r.ended)
+			defer r.log(ctx, len(r.groups))
 			if r.err == nil {
 				r.err = r.settle(ctx)
 			}
