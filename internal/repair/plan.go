@@ -1,5 +1,7 @@
 package repair
 
+import "fernmoor.example/reweave/internal/repair/gauss"
+
 // This file says which searches each effort runs, in what order, and how far.
 
 // Work is counted in units of one to two nanoseconds of a server core.
@@ -70,6 +72,7 @@ type planner struct {
 func newPlanner() *planner {
 	p := new(planner)
 	s := &p.search
+	p.pairs.system = new(gauss.Columns)
 	p.majority.search, p.swaps.search, p.burst.search, p.bursts.search, p.pairs.search, p.scatter.search = s, s, s, s, s, s
 	return p
 }

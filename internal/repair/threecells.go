@@ -46,7 +46,7 @@ func (t *triples) extend(ln *line, b *wordBasis, cells []uint8, chunks frame.Mar
 		a := &ln.anchors[i]
 		more = *b
 		for _, column := range ln.runPairs.columns[a.from:a.next] {
-			more.add(column, 0)
+			more.add(column)
 		}
 		t.extend(ln, &more, append(cells, uint8(i)), chunks|a.starts)
 	}
@@ -65,19 +65,15 @@ func (s *pairSearch) threeCells() {
 }
 
 func (s *pairSearch) solveTriple(ln *line, cells [3]uint8, syndrome uint64, least float32) {
-	columns := make([]uint64, 0, 3*maxSF)
-	for _, i := range cells {
-		columns = append(columns, ln.runPairs.columns[ln.anchors[i].from:ln.anchors[i].next]...)
+	var runs [len(cells)]run
+	for k, i := range cells {
+		runs[k] = run{uint16(i), uint16(i) + 1}
 	}
-	if s.work += len(columns) * len(columns) / 3; !spans(columns, syndrome) {
+	flips, n, ok := s.solveFor(ln, syndrome, runs[:]...)
+	if s.work += n * n / 3; !ok {
 		return
 	}
-	var b wordBasis
-	for n, column := range columns {
-		b.add(column, 1<<n)
-	}
-	s.work += len(columns) * len(columns)
-	_, flips := b.reduce(syndrome, 0)
+	s.work += n * n
 	p, wrong := s.draft(), wrongSymbols{count: len(cells)}
 	for _, i := range cells {
 		width := len(ln.cell(int(i)))
@@ -88,17 +84,4 @@ func (s *pairSearch) solveTriple(ln *line, cells [3]uint8, syndrome uint64, leas
 	if odds := s.view.evidence - s.priors.costs[loneSymbols] - ln.loneCost(wrong); odds >= least && (s.equations <= counterAt || s.passes(p)) {
 		s.offer(odds)
 	}
-}
-
-// spans reports whether some of three cells' columns add up to a word. Nearly every triple that passes the sieve fails here, so it has no branch to mispredict.
-func spans(columns []uint64, word uint64) bool {
-	var space [3*maxSF + 1]uint64
-	rest := append(append(space[:0], columns...), word)
-	for ; len(rest) > 1; rest = rest[1:] {
-		row, pivot, later := rest[0], bits.TrailingZeros64(rest[0])&63, rest[1:]
-		for i, v := range later {
-			later[i] = v ^ row&-(v>>pivot&1)
-		}
-	}
-	return rest[0] == 0
 }

@@ -6,6 +6,8 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+
+	"fernmoor.example/reweave/internal/repair/gauss"
 )
 
 // A cell is the positions from one anchor to the next: a symbol, or a byte.
@@ -81,6 +83,9 @@ func (ln *line) cell(i int) []uint16 { return ln.bit[ln.anchors[i].from:ln.ancho
 type pairSearch struct {
 	*search
 	hashes []byte // of one syndrome, by pair
+
+	system *gauss.Columns
+	pivots gauss.Pivots
 }
 
 // sieve hashes a syndrome for every pair, and yields those that may explain it until the search is done.

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/repair/gauss"
 )
 
 // A code that is not roomy has too few equations for two bursts of more than a cell
@@ -74,7 +75,7 @@ func (p *runPairs) add(ln *line, pair [2]run) {
 	for _, r := range pair {
 		from, to := ln.positions(r)
 		for _, column := range p.columns[from:to] {
-			b.add(column, 0)
+			b.add(column)
 		}
 		for i := r.from; i < r.to; i++ {
 			chunks |= ln.anchors[i].starts
@@ -129,23 +130,15 @@ func (ln *line) positions(r run) (from, to int) {
 }
 
 // wordBasis is a basis whose rows fit one word. Each is filed under its highest bit.
-type wordBasis struct{ values, of [64]uint64 }
+type wordBasis struct{ values [64]uint64 }
 
-func (b *wordBasis) reduce(value, of uint64) (_, _ uint64) {
+func (b *wordBasis) add(value uint64) {
 	for value != 0 {
-		top := (bits.Len64(value) - 1) & 63
-		if b.values[top] == 0 {
-			break
+		row := &b.values[(bits.Len64(value)-1)&63]
+		if *row == 0 {
+			*row = value
 		}
-		value, of = value^b.values[top], of^b.of[top]
-	}
-	return value, of
-}
-
-func (b *wordBasis) add(value, of uint64) {
-	if value, of = b.reduce(value, of); value != 0 {
-		top := bits.Len64(value) - 1
-		b.values[top], b.of[top] = value, of
+		value ^= *row
 	}
 }
 
@@ -182,21 +175,30 @@ func (s *pairSearch) runsFor(ln *line, syndrome uint64, least float32) {
 }
 
 func (s *pairSearch) solveRuns(ln *line, pair [2]run, syndrome uint64, least float32) {
-	var b wordBasis
-	var lengths [2]int
-	n := 0
-	for i, r := range pair {
-		from, to := ln.positions(r)
-		for _, column := range ln.runPairs.columns[from:to] {
-			b.add(column, 1<<n)
-			n++
-		}
-		lengths[i] = to - from
+	flips, n, ok := s.solveFor(ln, syndrome, pair[:]...)
+	if s.work += n * n; !ok {
+		return
 	}
-	s.work += n * n
-	left, flips := b.reduce(syndrome, 0)
-	first, second := vec{Lo: flips & (1<<lengths[0] - 1)}, vec{Lo: flips >> lengths[0]}
-	if left == 0 && !first.IsZero() && !second.IsZero() {
+	from, to := ln.positions(pair[0])
+	first, second := vec{Lo: flips & (1<<(to-from) - 1)}, vec{Lo: flips >> (to - from)}
+	if !first.IsZero() && !second.IsZero() {
 		s.offerTwo(ln, &ln.anchors[pair[0].from], first, &ln.anchors[pair[1].from], second, least)
 	}
+}
+
+// solveFor returns the flips, among the n positions of some runs, that explain a supposed word.
+func (s *pairSearch) solveFor(ln *line, syndrome uint64, runs ...run) (flips uint64, n int, ok bool) {
+	columns := &s.system.Lo
+	for _, r := range runs {
+		from, to := ln.positions(r)
+		n += copy(columns[n:], ln.runPairs.columns[from:to])
+	}
+	columns[n] = syndrome
+	if settled := gauss.Reduce(s.system, &s.pivots, n, false); columns[n]&^settled.Lo != 0 {
+		return 0, n, false
+	}
+	for i, pivot := range s.pivots[:n] {
+		flips |= columns[n] >> pivot & 1 << i // NoPivot shifts all bits out
+	}
+	return flips, n, true
 }

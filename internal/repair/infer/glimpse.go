@@ -7,6 +7,7 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/repair"
+	"fernmoor.example/reweave/internal/repair/gauss"
 	"fernmoor.example/reweave/internal/repair/predict"
 )
 
@@ -137,9 +138,9 @@ func (g *Glimpser) mendShown(c *located, data []byte, m *Match) bool {
 	}
 	g.rebuilt = g.best.appendBytes(g.rebuilt[:0], len(data))
 	s, target := &g.system, g.syndrome(g.rebuilt, m.Addr, m.FCnt)
-	folded := &s.columns.lo
+	folded := &s.columns.Lo
 	folded[n] = target.Lo ^ target.Hi
-	if settled := widest.reduce(s.columns, &s.pivotOf, n, false); folded[n]&^settled.Lo != 0 {
+	if settled := gauss.Reduce(s.columns, &s.pivotOf, n, false); folded[n]&^settled.Lo != 0 {
 		return false
 	}
 	for i, at := range g.unknowns[:n] {
@@ -153,13 +154,13 @@ func (g *Glimpser) mendShown(c *located, data []byte, m *Match) bool {
 // listNear makes unknowns of the soft bits near the fixed ones that differ. It returns their number, or 0 if they are too many.
 func (g *Glimpser) listNear(differs *bitset, near []softSpan) (n int) {
 	if g.system.columns == nil {
-		g.system.columns = new(columns)
+		g.system.columns = new(gauss.Columns)
 	}
 	most, open := min(g.global()-spareEquations, len(g.unknowns)), softSpan{}
 	take := func() {
 		if size := int(open.to - open.from); n+size <= most {
 			copy(g.unknowns[n:], g.soft[open.from:open.to])
-			copy(g.system.columns.lo[n:], g.folded[open.from:open.to])
+			copy(g.system.columns.Lo[n:], g.folded[open.from:open.to])
 		}
 		n += int(open.to - open.from)
 	}

@@ -36,18 +36,6 @@ func (w width) above(set *bitset, values []float32, limit float32) {
 	abovePortably(set, values, done, limit)
 }
 
-func (w width) reduce(c *columns, pivots *[maxMoves]uint8, n int, wide bool) (settled vec) {
-	switch w {
-	case avx512:
-		settled.Lo, settled.Hi = reduce512(c, pivots, n, wide)
-	case avx2:
-		settled.Lo, settled.Hi = reduce256(c, pivots, n, wide)
-	default:
-		settled = reducePortably(c, pivots, n, wide)
-	}
-	return settled
-}
-
 //go:noescape
 func weigh256(moves *move, doubts *doubt, n int, erased *float32)
 
@@ -56,9 +44,3 @@ func weigh512(moves *move, doubts *doubt, n int, erased *float32)
 
 //go:noescape
 func above256(set *bitset, values *float32, n int, limit float32)
-
-//go:noescape
-func reduce256(c *columns, pivots *[maxMoves]uint8, n int, wide bool) (lo, hi uint64)
-
-//go:noescape
-func reduce512(c *columns, pivots *[maxMoves]uint8, n int, wide bool) (lo, hi uint64)

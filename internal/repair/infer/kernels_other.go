@@ -11,7 +11,3 @@ func (width) weigh(moves []move, doubts []doubt, erased []float32) {
 func (width) above(set *bitset, values []float32, limit float32) {
 	abovePortably(set, values, 0, limit)
 }
-
-func (width) reduce(c *columns, pivots *[maxMoves]uint8, n int, wide bool) vec {
-	return reducePortably(c, pivots, n, wide)
-}

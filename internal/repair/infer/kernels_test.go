@@ -1,7 +1,6 @@
 package infer
 
 import (
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -23,18 +22,6 @@ func someDoubts(r *rand.Rand, n int) ([]doubt, []float32) {
 	return doubts, erased
 }
 
-// someColumns has many that depend on earlier ones, if few is set.
-func someColumns(r *rand.Rand, equations int, few bool) *columns {
-	c := new(columns)
-	for i := range c.lo {
-		c.lo[i], c.hi[i] = r.Uint64()&(1<<equations-1), r.Uint64()&(1<<max(0, equations-64)-1)
-		if other := r.IntN(i + 1); few && r.IntN(2) == 0 {
-			c.lo[i], c.hi[i] = c.lo[other], c.hi[[]int{i, other}[r.IntN(2)]]
-		}
-	}
-	return c
-}
-
 func TestEveryWidthGivesThePortableBits(t *testing.T) {
 	if widest == portable {
 		t.Skip("this processor runs only the portable code")
@@ -42,7 +29,7 @@ func TestEveryWidthGivesThePortableBits(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 2))
 	for w := avx2; w <= widest; w++ {
 		for round := range 2000 {
-			n := round % (maxMoves + 1)
+			n := round % 193
 			doubts, erased := someDoubts(r, n)
 			moves, wanted := make([]move, n+1), make([]move, n+1)
 			w.weigh(moves, doubts, erased)
@@ -54,15 +41,6 @@ func TestEveryWidthGivesThePortableBits(t *testing.T) {
 			w.above(&set, erased, 0.5)
 			if portable.above(&wantedSet, erased, 0.5); set != wantedSet {
 				t.Fatalf("width %d finds %x above a half, not %x", w, set, wantedSet)
-			}
-
-			equations := 1 + r.IntN(128)
-			c := someColumns(r, equations, round%2 == 0)
-			other := *c
-			var pivots, otherPivots [maxMoves]uint8
-			if w.reduce(c, &pivots, n, equations > 64) != portable.reduce(&other, &otherPivots, n, equations > 64) ||
-				pivots != otherPivots || !slices.Equal(c.lo[:n+1], other.lo[:n+1]) || !slices.Equal(c.hi[:n+1], other.hi[:n+1]) {
-				t.Fatalf("width %d reduces %d columns of %d equations differently", w, n, equations)
 			}
 		}
 	}
@@ -78,15 +56,5 @@ func BenchmarkKernels(b *testing.B) {
 				w.weigh(moves, doubts, erased)
 			}
 		})
-		for _, equations := range []int{59, 115} {
-			b.Run(fmt.Sprint("reduce/", equations, "/", name), func(b *testing.B) {
-				var pivots [maxMoves]uint8
-				for fresh, c, n := someColumns(r, equations, false), new(columns), equations+16; b.Loop(); {
-					copy(c.lo[:n+1], fresh.lo[:])
-					copy(c.hi[:n+1], fresh.hi[:])
-					w.reduce(c, &pivots, n, equations > 64)
-				}
-			})
-		}
 	}
 }

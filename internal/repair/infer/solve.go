@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"sort"
+
+	"fernmoor.example/reweave/internal/repair/gauss"
 )
 
 // This file is ordered-statistics decoding. The equations settle the bits that
@@ -14,8 +16,7 @@ const (
 	stepsPerBit = 8
 	costLimit   = 12 * stepsPerBit
 
-	maxSpares = 64
-	maxMoves  = 128 + maxSpares
+	maxSpares = gauss.MostUnknowns - 128
 	// maxChoices bounds the solutions that one elimination lists.
 	maxChoices = 2200
 )
@@ -45,8 +46,8 @@ type system struct {
 
 	likely          []uint16
 	unsorted, moves []move
-	columns         *columns
-	pivotOf         [maxMoves]uint8
+	columns         *gauss.Columns
+	pivotOf         gauss.Pivots
 
 	pivots  [128]move // by the equation that each settles
 	planes  [4]vec    // their costs, by binary digit
@@ -126,20 +127,20 @@ func (s *system) order(unsorted []move) {
 // more as spares. It returns the solution that uses no spare, if there is one.
 func (s *system) eliminate(c *code, spares int) (vec, bool) {
 	if s.columns == nil {
-		s.columns = new(columns)
+		s.columns = new(gauss.Columns)
 	}
 	n := min(len(s.moves), c.equations+spares)
-	lo, hi := s.columns.lo[:n+1], s.columns.hi[:n+1]
+	lo, hi := s.columns.Lo[:n+1], s.columns.Hi[:n+1]
 	for i, m := range s.moves[:n] {
 		lo[i], hi[i] = c.columns[m.at].Lo, c.columns[m.at].Hi
 	}
 	lo[n], hi[n] = s.target.Lo, s.target.Hi
-	settled := widest.reduce(s.columns, &s.pivotOf, n, c.equations > 64)
+	settled := gauss.Reduce(s.columns, &s.pivotOf, n, c.equations > 64)
 
 	s.spares, s.settled = s.spares[:0], n
 	var costs [len(s.pivots)]byte
 	for i, m := range s.moves[:n] {
-		if p := s.pivotOf[i]; p != noPivot {
+		if p := s.pivotOf[i]; p != gauss.NoPivot {
 			s.pivots[p&127], costs[p&127] = m, min((m.cost+uint8(i&3))/(stepsPerBit/2), 15)
 		} else if s.settled = min(s.settled, i); len(s.spares) < maxSpares {
 			s.spares = append(s.spares, spare{m, vec{Lo: lo[i], Hi: hi[i]}})

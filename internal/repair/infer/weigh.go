@@ -6,6 +6,7 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/repair"
+	"fernmoor.example/reweave/internal/repair/gauss"
 )
 
 // This file is a glimpse's second try. It is the decoder's first solve with all that is dear left out: it goes by
@@ -157,7 +158,7 @@ func (g *Glimpser) solve() (best choice, score int) {
 	}
 	gain := 0
 	for i, m := range s.moves {
-		gain += gains[m.halves()&15] & -count(s.pivotOf[i] != noPivot)
+		gain += gains[m.halves()&15] & -count(s.pivotOf[i] != gauss.NoPivot)
 	}
 	best = choice{pivots: first, cost: s.costOf(first)}
 	for i, sp := range s.spares {
