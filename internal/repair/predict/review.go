@@ -1,6 +1,9 @@
 package predict
 
-import "math"
+import (
+	"bytes"
+	"math"
+)
 
 // A fit of a busy kind takes a tenth of a second, and mostly gives the same models again. So a kind that is due
 // is first reviewed on the samples that have come since, for a fortieth of that. See journal/a-cold-apply.md.
@@ -22,7 +25,7 @@ const (
 type showing struct {
 	bits float64 // of surprise, on average
 	// These are shares of the rows.
-	strange float64 // which no model comes near
+	strange float64 // which no model comes near, though they show some order
 	inTurn  float64 // that follow their trace by one period
 	settled float64 // whose trace has had two readings
 }
@@ -43,7 +46,7 @@ func (f *family) showingOn(rows []row) (s showing) {
 			bits = p.Surprise(r.reading)
 		}
 		s.bits += share * bits
-		if m == nil || bits > 2*m.Surprise()+64 {
+		if (m == nil || bits > 2*m.Surprise()+64) && r.showsOrder() {
 			s.strange += share
 		}
 		if r.periods == 1 {
@@ -54,6 +57,18 @@ func (f *family) showingOn(rows []row) (s showing) {
 		}
 	}
 	return s
+}
+
+// showsOrder reports whether too many of a reading's bytes for chance are zero, have stayed, or have moved with their neighbour.
+// Random readings would otherwise have their kind fitted without end. Those of under 8 bytes still may, which costs little.
+func (r *row) showsOrder() bool {
+	last, orderly := r.last(), 0
+	for i, b := range r.reading {
+		if b == 0 || b == last[i] || i+1 < r.n && bytes.Contains(last, r.reading[i:i+2]) {
+			orderly++
+		}
+	}
+	return orderly >= min(4+r.n/24, r.n/2)
 }
 
 // reviews is what a learner remembers of them. The zero value has it fitted whenever it is due.

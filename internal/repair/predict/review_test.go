@@ -71,3 +71,18 @@ func TestAnErasedMeterLeavesTheModelsAtTheNextChance(t *testing.T) {
 		t.Error("the models are still those that were fitted to their readings")
 	}
 }
+
+func TestRandomReadingsLetTheirKindRestUntilSomeShowOrder(t *testing.T) {
+	t.Parallel()
+	k, kind := newBusyKind(5000, randomBytes), record.ReadingKind{Len: 40}
+	k.run(200)
+	if rests := k.models.find(kind).reviews.rests; rests < 3 {
+		t.Errorf("the kind has rested for only %d reviews", rests)
+	}
+	for i := 0; i < len(k.homes); i += 10 {
+		k.homes[i].layout = shiftedLog
+	}
+	if k.run(120); k.models.For(kind, k.traces[0]) == nil {
+		t.Error("the tenth of the meters that have new firmware have no model")
+	}
+}
