@@ -12,16 +12,16 @@ frozen=$root/$shard/testdata/logs
 mkdir -p "$work"/{tree,logs,each}
 git -C "$root" ls-files -z --cached --others --exclude-standard | tar -c -C "$root" --null --ignore-failed-read -T - 2>/dev/null | tar -x -C "$work/tree"
 cd "$work/tree/$shard"
-go test -c -coverpkg ./...,../verify,../history -o "$work/replay.test"
+go test -c -coverpkg ./...,../verify -o "$work/replay.test"
 
 rm main_test.go # record_test.go has its own TestMain
 cp "$root/experiments/shardlogs/applied.go.txt" applied.go
 sed 's/entry\[0\] > 7/false/' "$root/experiments/shardlogs/record_test.go.txt" >record_test.go
-sed -i 's/^func (r \*rig) start() \*rig {$/&\n\tif r.limits == (Limits{}) {\n\t\tnoteRig(r)\n\t}/' rig_test.go
+sed -i 's/^func (r \*rig) start() \*rig {$/&\n\tif r.limits == (view.Limits{}) {\n\t\tnoteRig(r)\n\t}/' rig_test.go
 sed -i 's/^type State struct {$/&\n\tlogNumber int64/' state.go
-sed -i 's/^func (s \*State) apply(data \[\]byte) error {$/&\n\ts.note(data)/' apply.go
+sed -i 's/^func (s \*State) Follow(data \[\]byte) error {$/&\n\ts.note(data)/' apply.go
 LOGS=$work/logs go test -count 1 -timeout 60m -skip 'LogsOfEarlier|Fuzz|FortyMethods' .
-APPLIED=$work/logs go test -count 1 -timeout 60m ../registry
+APPLIED=$work/logs go test -count 1 -timeout 60m ../meters/registry
 
 # reach replays a directory's logs, and lists the blocks of code that they ran.
 reach() {

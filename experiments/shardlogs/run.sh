@@ -7,16 +7,17 @@
 set -euo pipefail
 root=$(git rev-parse --show-toplevel) commit=${1:-8c77367e} medleys=${2:-200}
 work=${WORK:-$(mktemp -d)} shard=internal/shard
+declare -A shards=([earlier]=internal/core/shard [this]=$shard) # release 0.7 has it elsewhere
 [ -n "${WORK:-}" ] || trap 'rm -rf "$work"' EXIT
 mkdir -p "$work"/{earlier,this,logs-earlier,logs-this}
 git -C "$root" archive "$commit" | tar -x -C "$work/earlier"
 git -C "$root" ls-files -z --cached --others --exclude-standard | tar -c -C "$root" --null --ignore-failed-read -T - 2>/dev/null | tar -x -C "$work/this"
-cp "$root/$shard/replay_test.go" "$work/earlier/$shard/replay_test.go"
+sed "s,$shard,${shards[earlier]}," "$root/$shard/replay_test.go" >"$work/earlier/${shards[earlier]}/replay_test.go"
 # These tests hand a shard commands that a node sends only once the upgrade is final: version 3, conformant, and packed lists.
 seventh='ToVersion3AndBack|ACorrectedConformantReading|CheckpointsOfAnImport'
 
 for tree in earlier this; do
-  cd "$work/$tree/$shard"
+  cd "$work/$tree/${shards[$tree]}"
   rm main_test.go # record_test.go has its own TestMain
   cp "$root/experiments/shardlogs/record_test.go.txt" record_test.go
   sed -i 's/^func (r \*rig) start() \*rig {$/&\n\tnoteRig(r)/' rig_test.go

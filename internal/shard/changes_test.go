@@ -162,6 +162,9 @@ func TestADamagedTableFileIsCorruptAndNotAnotherVersion(t *testing.T) {
 
 var freezeInto = flag.String("freeze", "", "write a checkpoint with changes in its table file to a new `directory`")
 
+// goldenChanges are named for their checkpoints' versions.
+var goldenChanges = []string{"testdata/v14"}
+
 // A small cluster's table files are always whole, so test/formats has no changes in any.
 func TestTheGoldenChangesLoad(t *testing.T) {
 	r := newRig(t)
@@ -181,16 +184,18 @@ func TestTheGoldenChangesLoad(t *testing.T) {
 		r.must(os.WriteFile(filepath.Join(dir, "checkpoint"), r.save(tables), 0o644))
 		r.must(os.WriteFile(filepath.Join(dir, "whole"), imageBytes(t, r.state), 0o644))
 	}
-	read := func(name string) []byte {
-		data, err := os.ReadFile(filepath.Join("testdata/v14", name))
-		r.must(err)
-		return data
-	}
-	got, want := New(frame.Default(), nil, nil), New(frame.Default(), nil, nil)
-	r.must(got.Load(bytes.NewReader(read("checkpoint")), tablefile.New(vfs.System, "testdata/v14/tables")))
-	r.must(want.Read(bytes.NewReader(read("whole"))))
-	if got.sessions.Live() != 302 || !bytes.Equal(imageBytes(t, got), imageBytes(t, want)) {
-		t.Fatal("the checkpoint does not give the state that was saved")
+	for _, dir := range goldenChanges {
+		read := func(name string) []byte {
+			data, err := os.ReadFile(filepath.Join(dir, name))
+			r.must(err)
+			return data
+		}
+		got, want := New(frame.Default(), nil, nil), New(frame.Default(), nil, nil)
+		r.must(got.Load(bytes.NewReader(read("checkpoint")), tablefile.New(vfs.System, filepath.Join(dir, "tables"))))
+		r.must(want.Read(bytes.NewReader(read("whole"))))
+		if got.sessions.Live() != 302 || !bytes.Equal(imageBytes(t, got), imageBytes(t, want)) {
+			t.Errorf("the checkpoint in %s does not give the state that was saved", dir)
+		}
 	}
 }
 

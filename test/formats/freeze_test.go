@@ -78,6 +78,7 @@ func TestFreeze(t *testing.T) {
 	freezeSplit(t, filepath.Join(*freezeInto, "split-cluster.zip"))
 	freezeGap(t, filepath.Join(*freezeInto, "gap-cluster.zip"))
 	freezeRestored(t, filepath.Join(*freezeInto, "restored-cluster.zip"))
+	freezeSeventh(t, filepath.Join(*freezeInto, "seventh-cluster.zip"))
 }
 
 func held(totals []*api.ShardTotals) (copies uint64) {
