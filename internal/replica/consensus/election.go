@@ -76,12 +76,23 @@ func (c *Core) leaderLost(cause Cause) {
 	for _, id := range c.known() {
 		p := c.peer(id)
 		early := p.early
-		if p.early = nil; early != nil && c.now-early.at < lately && early.Boot == p.boot {
+		if p.early = nil; early != nil && c.now-early.at < lately && early.Boot == p.boot && !c.goesBefore(&early.Message) {
 			c.onVoteRequest(id, &early.Message)
 			c.drain()
 		}
 	}
 	c.maybeCampaign()
+}
+
+// goesBefore is for a replica that has just given up its leader. It campaigns if it is first in rank, and says whether a rival's pre-vote
+// can then go unanswered. Otherwise the node that missed a leader first would win all its groups, and have to pass half of them on under that load.
+func (c *Core) goesBefore(m *Message) bool {
+	if !c.members.Small() || m.Log != c.log.last() {
+		return false
+	}
+	c.maybeCampaign()
+	c.drain()
+	return c.role == raft.StatePreCandidate
 }
 
 func (c *Core) maybeCampaign() {
@@ -176,7 +187,9 @@ func (c *Core) onVoteRequest(from NodeID, m *Message) {
 	if m.Kind == PreVote {
 		if from != c.leader && (c.steward.leaderIsChoked() || c.steward.leaderIsStarved()) {
 			c.leaderLost(leaderChoked)
-			c.drain()
+			if c.drain(); c.goesBefore(m) {
+				return
+			}
 		}
 		if c.role == raft.StateLeader || c.leader != 0 && c.leader != from {
 			c.peer(from).early = &earlyRequest{c.now, *m}
