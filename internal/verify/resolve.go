@@ -229,8 +229,8 @@ func (f Frame) paidBehind(meter int) []uint32 {
 // with a tag those that its station can pay for, up to the first that holds.
 func (s *Resolver) try(i int) bool {
 	f, choices := s.frames[i], s.untried(i)
-	const choicesATrial = 8 // which take about as long to list
-	s.trials += max(1, len(f.Meters), len(choices)/choicesATrial)
+	const choicesATrial = 8 // which take about as long to list, whether or not they have been tried
+	s.trials += max(1, len(f.Meters), len(s.choices)/choicesATrial)
 	for _, c := range choices {
 		session := f.Meters[c.meter].Session
 		if f.Layout.HasOnlyMIC() {

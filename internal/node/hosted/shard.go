@@ -33,6 +33,9 @@ const (
 	// Kept frames may take retryRate tag trials a second in the cluster, or
 	// leastRetryRate in each shard. That is about a core of each node.
 	retryRate, leastRetryRate = 3e6, 6e4
+	// A node that is short of CPU gives them one part in strainedRetries. Reports that it refused for their
+	// sake would come back late, and those of a busy meter would then be kept too.
+	strainedRetries = 4
 )
 
 // Shard runs one shard's state machine and feeds, and its leader.
@@ -179,14 +182,14 @@ func (s *Shard) Lead() {
 		SecondLatestMs: env.Router.SecondLatestUnixMs, RunningSince: cmp.Or(s.runningSince, now),
 		AgreedMs: env.Router.AgreedUnixMs, LatestEpoch: env.epoch.latest, Hampered: func() bool { return env.Router.Hampered() || env.Pool.MissedStrays() },
 		KeepSettings: leader.KeepSettings{
-			KeptRoom: env.keptRoom(), RetryRate: max(retryRate*part, leastRetryRate),
+			KeptRoom:      env.keptRoom(),
 			LostHistories: func() int { return len(env.Layout.Get().Histories) },
 			Shut:          func() bool { return topology.Shut(env.Layout.Get(), s.number) },
 			Lengths:       func() frame.Lengths { return topology.Lengths(env.Layout.Get()) },
 			InFleet:       func(addr frame.DevAddr) bool { return env.fleet.all.Load().covers(addr) },
 		},
 	})
-	s.term = &term{env: env, number: s.number, group: s.Replica, leader: leading, riders: &s.riders, inquire: s.newInquirer().inquire}
+	s.term = &term{env: env, number: s.number, group: s.Replica, leader: leading, retryRate: retryRate * part, riders: &s.riders, inquire: s.newInquirer().inquire}
 	s.term.gather = func(round *retry.Round) { env.Process.Go(func() { s.gatherKept(index, round) }) }
 	s.term.sealed = func() bool { return s.state.Children() != nil }
 	s.term.awaitsHold = func(base uint64) bool { return shard.AwaitsSealedHold(s.state, base) }

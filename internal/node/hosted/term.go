@@ -39,7 +39,9 @@ type term struct {
 	order  *registry.Order
 	riders *riders
 	gather func(*retry.Round)
-	sealed func() bool
+	// retryRate is this shard's part of the cluster's.
+	retryRate float64
+	sealed    func() bool
 	// awaitsHold is for a sealed shard, and the base of its last loss.
 	awaitsHold func(base uint64) bool
 	// noteWait takes a wait that has just ended, by the shard's clock.
@@ -241,6 +243,7 @@ func (t *term) resolve(body []byte) {
 func (t *term) flush() bool {
 	now := t.env.Process.Now()
 	t.followLevel()
+	t.paceRetries()
 	t.leader.Tick(now)
 	t.takeRiders()
 	t.carryOut(t.leader.Output())
@@ -255,6 +258,14 @@ func (t *term) flush() bool {
 		t.env.behindAt.Store(int64(now))
 	}
 	return len(t.sentAt) > 0 || t.leader.Retrying() || t.leader.Postponing()
+}
+
+func (t *term) paceRetries() {
+	rate := t.retryRate
+	if t.env.Strained() {
+		rate /= strainedRetries
+	}
+	t.leader.RetryRate = max(rate, leastRetryRate)
 }
 
 // takeRiders takes none while commits are late, since their streams may end before this entry is applied.
