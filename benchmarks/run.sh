@@ -242,6 +242,7 @@ bench_slow() {
 # bench_cliffs runs each of CASES, and needs root. Its loads follow the capacity that it finds.
 bench_cliffs() {
 	go build -o bin/pace ./benchmarks/pace
+	go build -o bin/reweave-dearer -gcflags='all=-N -l' ./cmd/reweave
 	local name
 	local -A flags=(
 		[slow-node]='slow-node'
@@ -249,8 +250,10 @@ bench_cliffs() {
 		[half-speed]='-nodes 6 half-speed'
 		[stuck-backlog]='-nodes 12 -cores 0.33 stuck-backlog'
 		[after-overload]='-cores 0.4 after-overload'
+		[dearer-node]='dearer-node'
+		[flood]='flood'
 	)
-	for name in ${CASES:-slow-node slow-of-twelve half-speed stuck-backlog after-overload restart-lockout}; do
+	for name in ${CASES:-slow-node slow-of-twelve half-speed stuck-backlog after-overload dearer-node flood restart-lockout}; do
 		if [[ $name == restart-lockout ]]; then
 			go test -C test/faults -tags faults -count 1 -v -run '^TestRestartUnderACrowd$' -crowd "${CROWD:-4500}" || failed=1
 			continue

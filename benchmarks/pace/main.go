@@ -18,19 +18,22 @@ type figures map[string]any
 
 var cases = map[string]func(*rig) (figures, error){
 	"slow-node": slowNode, "stuck-backlog": stuckBacklog, "half-speed": halfSpeed, "after-overload": afterOverload,
+	"dearer-node": dearerNode, "flood": flood,
 }
 
 func main() {
 	r := &rig{ctx: context.Background()}
 	flag.StringVar(&r.program, "program", "bin/reweave", "what the nodes run")
+	flag.StringVar(&r.dearer, "dearer", "bin/reweave-dearer", "for dearer-node: a build that takes more CPU for the same work")
 	flag.IntVar(&r.nodes, "nodes", 3, "nodes")
 	flag.Float64Var(&r.cores, "cores", 1, "of each node: a whole number, or a part of one")
 	flag.Float64Var(&r.overload, "overload", 90_000, "reports a second for each core, which must be more than it can take")
+	flag.Float64Var(&r.known, "capacity", 0, "of the sound cluster in reports a second, if it is known")
 	flag.Uint64Var(&r.seed, "seed", 1, "of the load")
 	flag.Parse()
 	measure := cases[flag.Arg(0)]
 	if measure == nil {
-		log.Fatal("name one of slow-node, stuck-backlog, half-speed and after-overload")
+		log.Fatal("name one of slow-node, stuck-backlog, half-speed, after-overload, dearer-node and flood")
 	}
 	r.overload *= r.cores * float64(r.nodes)
 	result, err := measure(r)
@@ -113,4 +116,32 @@ func afterOverload(r *rig) (figures, error) {
 	}
 	during, after := got.takenPerS(6*second, length), got.takenPerS(length+2*second, length+14*second)
 	return figures{"met": after >= 0.95*during, "during_per_s": int(during), "after_per_s": int(after), "ratio": after / during}, nil
+}
+
+// dearerNode has one node spend more CPU time on the same work, as beside a neighbour that takes its caches. Its machine seems as fast as the others.
+func dearerNode(r *rig) (figures, error) {
+	return r.beside(load{first: r.dearer})
+}
+
+// flood has five meters send 1,200 frames a second each, which no radio can.
+func flood(r *rig) (figures, error) {
+	return r.beside(load{faultAt: 2 * second, flood: 5 * 1200})
+}
+
+// beside plays 60% of the capacity beside some trouble, and judges the receipts from 10 s after that has begun.
+func (r *rig) beside(l load) (figures, error) {
+	capacity, err := r.capacity(1)
+	if err != nil {
+		return nil, err
+	}
+	l.rate, l.length, l.drain, l.speed = 0.6*capacity, 30*second, 20*second, 1
+	got, err := r.play(l)
+	if err != nil {
+		return nil, err
+	}
+	p99 := got.worstP99(l.faultAt+10*second, l.length)
+	return figures{
+		"met": got.Err() == nil && got.Acked == got.Reports && p99 < 1000, "capacity": int(capacity), "recovered": got.RecoveredShare,
+		"refused": got.Refused, "given_up": got.Reports - got.Acked, "clean": got.Err() == nil, "settled_p99_ms": int(p99), "worst_p99_ms": int(got.worstP99(0, l.length)),
+	}, nil
 }

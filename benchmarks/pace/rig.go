@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log"
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"fernmoor.example/reweave/frame"
@@ -16,13 +19,18 @@ import (
 	"fernmoor.example/reweave/internal/lab/sim"
 )
 
+// copiesEach is the reports for one packet in this scenario.
+const copiesEach = 2.96
+
 // rig plays regional storms, each to a new cluster.
 type rig struct {
 	ctx             context.Context
-	program         string
+	program, dearer string
 	nodes           int
 	cores, overload float64
-	seed            uint64
+	// known is the capacity, if an earlier run has found it.
+	known float64
+	seed  uint64
 }
 
 // load is one run. From faultAt on, the first node has a part of its speed. At 0 it is killed.
@@ -30,11 +38,18 @@ type load struct {
 	rate                   float64 // reports a second
 	length, drain, faultAt time.Duration
 	speed                  float64
+	// first is the first node's program, if that differs.
+	first string
+	// flood is the packets a second that five meters send among them, from faultAt on.
+	flood float64
 }
 
 // capacity returns the reports a second that are taken in an overload.
 func (r *rig) capacity(speed float64) (float64, error) {
 	const settled, length = 8 * second, 16 * second
+	if r.known > 0 && speed == 1 {
+		return r.known, nil
+	}
 	got, err := r.play(load{rate: r.overload, length: length, drain: second, faultAt: second, speed: speed})
 	if err != nil {
 		return 0, err
@@ -47,7 +62,6 @@ func (r *rig) capacity(speed float64) (float64, error) {
 }
 
 func (r *rig) play(l load) (result, error) {
-	const copiesEach = 2.96 // reports for one packet in this scenario
 	fleet := sim.Fleet{Seed: r.seed, Format: frame.Default(), Profile: frame.Full}
 	s, err := sim.NewScenario("regional-storm", fleet.Layout().OnAirSize())
 	if err != nil {
@@ -59,6 +73,9 @@ func (r *rig) play(l load) (result, error) {
 	if err != nil {
 		return result{}, err
 	}
+	if l.flood > 0 {
+		traffic.Log = flooded(traffic.Log, l, rand.New(rand.NewPCG(r.seed, 0)))
+	}
 	dir, err := os.MkdirTemp("", "pace-")
 	if err != nil {
 		return result{}, err
@@ -69,11 +86,15 @@ func (r *rig) play(l load) (result, error) {
 		Specs:      slices.Repeat([]localcluster.NodeSpec{{Wrap: []string{"env", fmt.Sprint("GOMAXPROCS=", max(int(r.cores), 1))}}}, r.nodes),
 		ServeFlags: func(uint32) []string { return []string{"--history-bytes", "300MB"} },
 	}
+	if l.first != "" {
+		layout.Specs[0].Wrap = append(slices.Clone(layout.Specs[0].Wrap), "sh", "-c", `shift; exec "$0" "$@"`, l.first)
+	}
 	cluster, err := localcluster.Start(r.ctx, layout)
 	if err != nil {
 		return result{}, err
 	}
 	defer cluster.Close()
+	defer logReliefs(cluster)
 
 	// whole is the share of its processors that a sound node has.
 	whole := 1.0
@@ -92,7 +113,44 @@ func (r *rig) play(l load) (result, error) {
 	}
 	log.Printf("%.0f reports a second, with the first node at %g of its speed", l.rate, l.speed)
 	got, err := play.Run(r.ctx, config)
+	if err == nil && got.Err() != nil {
+		log.Print("the audit says: ", got.Err())
+	}
 	return result{got}, err
+}
+
+// flooded gives some of the packets to the first five meters that send.
+func flooded(whole iter.Seq[sim.Transmission], l load, dice *rand.Rand) iter.Seq[sim.Transmission] {
+	return func(yield func(sim.Transmission) bool) {
+		var restless []uint32
+		next := map[uint32]uint32{}
+		for tx := range whole {
+			switch {
+			case tx.Noise:
+			case len(restless) < 5 && next[tx.Meter] == 0:
+				restless, next[tx.Meter] = append(restless, tx.Meter), tx.FCnt+1
+			case next[tx.Meter] != 0 || tx.At >= l.faultAt && dice.Float64()*l.rate/copiesEach < l.flood:
+				meter := restless[dice.IntN(len(restless))]
+				tx.Meter, tx.FCnt, tx.Earlier = meter, next[meter], nil
+				next[meter]++
+			}
+			if !yield(tx) {
+				return
+			}
+		}
+	}
+}
+
+// logReliefs repeats what the nodes have said of the work that they gave up and took back.
+func logReliefs(cluster *localcluster.Cluster) {
+	for _, n := range cluster.Nodes() {
+		text, _ := os.ReadFile(n.Log) // a node that never started has failed the run already
+		for line := range strings.Lines(string(text)) {
+			if strings.Contains(line, "leaves to the others") {
+				log.Print(line)
+			}
+		}
+	}
 }
 
 type result struct{ play.Result }
