@@ -34,6 +34,8 @@ type Sighting struct {
 	// Away is for how long it has not.
 	Away   time.Duration
 	Relief fitness.Relief
+	// Speed is as in its beacon.
+	Speed float64
 	space.Machine
 }
 
@@ -70,16 +72,16 @@ func NewJudge(deadAfter time.Duration) *Judge {
 
 // See takes a sighting of every node that is not removed. Each node must call it regularly, since any may come to decide.
 func (j *Judge) See(top *api.Topology, seen map[uint32]Sighting, now time.Duration) {
-	changed := top != j.top
-	if changed {
+	if top != j.top {
 		j.outcomes = map[string]*api.Topology{}
 	}
 	if top.History() != j.top.History() {
 		clear(j.met)
 	}
+	before, passed := j.top, now-j.now
 	j.top, j.seen, j.now = top, seen, now
 	j.countHeard()
-	j.seePaces(changed)
+	j.seePaces(before, passed)
 	lately := func(id uint32) bool { return seen[id].Away < j.deadAfter }
 	for _, n := range top.Nodes {
 		if lately(n.Id) {

@@ -26,6 +26,7 @@ type cluster struct {
 	room   uint32                   // for replicas, on any node that has some
 	memory map[uint32]uint64        // of those that differ
 	relief func(node uint32) fitness.Relief
+	speeds map[uint32]float64 // of those that differ
 }
 
 // newCluster has a node for each letter, which names its zone. A space is for none.
@@ -62,7 +63,7 @@ func (c *cluster) decide() Verdict {
 		if at, silent := c.left[n.Id]; silent {
 			seen[n.Id] = Sighting{Away: c.now - at}
 		} else {
-			seen[n.Id] = Sighting{Here: true, Relief: c.relief(n.Id), Machine: space.Machine{MemoryBytes: cmp.Or(c.memory[n.Id], 8<<30), MostReplicas: c.room * uint32(min(c.shardsOn(n.Id), 1))}}
+			seen[n.Id] = Sighting{Here: true, Relief: c.relief(n.Id), Speed: cmp.Or(c.speeds[n.Id], 1), Machine: space.Machine{MemoryBytes: cmp.Or(c.memory[n.Id], 8<<30), MostReplicas: c.room * uint32(min(c.shardsOn(n.Id), 1))}}
 		}
 	}
 	c.judge.See(c.top, seen, c.now)

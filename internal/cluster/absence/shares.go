@@ -1,6 +1,7 @@
 package absence
 
 import (
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -9,21 +10,52 @@ import (
 	"fernmoor.example/reweave/internal/cluster/topology"
 )
 
-// Following costs a node as much as leading, so one that stays slow without half of its leaders is in part absent. After as long
-// as a silent node is given, it loses half of its replicas. It gets a quarter back once it has had no trouble for as long as a zone is
-// given. In between it keeps what it has, and leaders make up the difference, so the copying ends.
+// Following costs a node as much as leading, so one that can lead nothing is in part absent. After as long as a silent node is given, it keeps
+// only the replicas that its speed can carry, and loses a quarter at least. It gets a quarter back for each such time without trouble, as far as its
+// speed allows. Copying costs the others too, so that wait doubles each time that it must give some up again. Leaders make up the difference.
 
-// spell has when a node was last seen to be anything but slow, and anything but well.
-type spell struct{ notSlow, notWell time.Duration }
+// spell is what is remembered of a node's pace.
+type spell struct {
+	// When it was last seen to be anything but slow, and anything but well.
+	notSlow, notWell time.Duration
+	// lacks is the part of the usual speed that it has lately been short of.
+	lacks float64
+	// regained says that the last change of its share was a gain, and relapses counts the losses that followed one.
+	regained bool
+	relapses int
+}
 
-// seePaces starts every spell afresh when the topology changes, since each node then has other work.
-func (j *Judge) seePaces(changed bool) {
+// mostRelapses makes the longest wait about a day, by default.
+const mostRelapses = 10
+
+func (j *Judge) seePaces(before *api.Topology, passed time.Duration) {
+	var speeds []float64
+	for _, s := range j.seen {
+		if s.Speed > 0 {
+			speeds = append(speeds, s.Speed)
+		}
+	}
+	slices.Sort(speeds)
 	for id, s := range j.seen {
-		was := j.spells[id]
-		if changed || !s.Here || 2*s.Relief.Weight() > fitness.FullWeight {
+		was, known := j.spells[id]
+		if s.Speed > 0 {
+			was.lacks += (1 - s.Speed/speeds[len(speeds)/2] - was.lacks) * min(4*passed.Seconds()/j.deadAfter.Seconds(), 1)
+		}
+		afresh := !known || !s.Here
+		if known && before != j.top {
+			switch gain := topology.Share(topology.Find(j.top, id)) - topology.Share(topology.Find(before, id)); {
+			case gain > 0:
+				afresh, was.regained = true, true
+			case gain < 0 && was.regained:
+				afresh, was.regained, was.relapses = true, false, min(was.relapses+1, mostRelapses)
+			case gain < 0:
+				afresh = true
+			}
+		}
+		if afresh || s.Relief.Weight() > 0 {
 			was.notSlow = j.now
 		}
-		if changed || !s.Here || s.Relief.Steps > 0 {
+		if afresh || s.Relief.Steps > 0 {
 			was.notWell = j.now
 		}
 		j.spells[id] = was
@@ -38,19 +70,21 @@ func (j *Judge) reshare() *api.Node {
 		}
 	}
 	for _, n := range j.top.Nodes {
-		share := topology.Share(n)
-		switch s := j.spells[n.Id]; {
+		s := j.spells[n.Id]
+		share, carried := topology.Share(n), int(topology.FullShare*fitness.PartCarried(1-s.lacks))
+		switch {
 		case n.State != active:
 		case j.now-s.notSlow >= j.deadAfter && len(topology.Active(j.top)) > topology.NodesNeeded(j.top):
-			share = max(share/2, 1)
-		case j.now-s.notWell >= ZonePatience*j.deadAfter:
-			share = min(share+1, topology.FullShare)
+			share = max(min(share-1, carried), 1)
+		case j.now-s.notWell >= j.deadAfter<<s.relapses && share < carried:
+			share++
 		}
 		if share == topology.Share(n) {
 			continue
 		}
 		change := &api.Node{Id: n.Id, SparedQuarters: uint32(topology.FullShare - share)}
-		j.spells[n.Id] = spell{j.now, j.now} // placing takes too long to try at every look
+		s.notSlow, s.notWell = j.now, j.now // placing takes too long to try at every look
+		j.spells[n.Id] = s
 		if len(space.Overfilled(j.top, topology.Spare(j.top, n.Id, change.SparedQuarters), j.mostReplicas)) == 0 {
 			return change
 		}

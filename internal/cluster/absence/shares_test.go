@@ -4,18 +4,20 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fernmoor.example/reweave/internal/cluster/fitness"
 	"fernmoor.example/reweave/internal/cluster/levels"
 	"fernmoor.example/reweave/internal/cluster/topology"
 )
 
-// carries has the first node give up a step of its other work for each replica that it holds over some number.
+// carries has the first node give up two steps of its other work for each replica that it holds over some number.
 func (c *cluster) carries(replicas int) {
 	c.relief = func(node uint32) fitness.Relief {
 		if node != 1 {
 			return fitness.Relief{}
 		}
-		return fitness.Relief{Steps: uint32(min(max(c.shardsOn(1)-replicas, 0), 5))}
+		return fitness.Relief{Steps: uint32(min(2*max(c.shardsOn(1)-replicas, 0), 5))}
 	}
 }
 
@@ -25,6 +27,7 @@ func TestANodeThatStaysSlowLosesReplicasAndTheCopyingEnds(t *testing.T) {
 		c.pass(time.Hour)
 		whole := c.shardsOn(1)
 		c.carries(whole * 2 / 3)
+		c.speeds = map[uint32]float64{1: 0.5}
 		if c.pass(50 * time.Second); c.shardsOn(1) != whole {
 			t.Errorf("%q: replicas moved within a minute", zones)
 		}
@@ -37,9 +40,58 @@ func TestANodeThatStaysSlowLosesReplicasAndTheCopyingEnds(t *testing.T) {
 			t.Errorf("%q: the topology changed %d more times, and is now %v", zones, c.top.Version-settled.Version, c.top)
 		}
 		c.carries(whole)
-		if c.pass(time.Hour); c.shardsOn(1) != whole {
+		if c.pass(24 * time.Hour); c.top != settled {
+			t.Errorf("%q: a light load gave it replicas that it has no speed for", zones)
+		}
+		clear(c.speeds)
+		if c.pass(3 * time.Minute); c.shardsOn(1) != whole {
 			t.Errorf("%q: well again, it holds %d of its %d", zones, c.shardsOn(1), whole)
 		}
+	}
+}
+
+func TestANodeThatCanLeadSomethingKeepsItsReplicas(t *testing.T) {
+	c := newCluster(t, 3, "      ")
+	c.relief = func(node uint32) fitness.Relief {
+		return fitness.Relief{Steps: fitness.FullWeight * (2 - min(node, 2))}
+	}
+	c.speeds = map[uint32]float64{1: 0.65}
+	if c.pass(time.Hour); c.top.Version != 1 {
+		t.Errorf("it holds %d replicas", c.shardsOn(1))
+	}
+}
+
+// Its speed does not show why it is slow, so only trying tells how much it can hold.
+func TestANodeThatRelapsesIsGivenReplicasLessAndLessOften(t *testing.T) {
+	c := newCluster(t, 3, "      ")
+	whole := c.shardsOn(1)
+	c.carries(whole - 3)
+	if c.pass(70 * time.Second); c.shardsOn(1) >= whole || c.shardsOn(1) < whole*2/3 {
+		t.Errorf("it holds %d of its %d", c.shardsOn(1), whole)
+	}
+	c.relief = func(node uint32) fitness.Relief {
+		if node == 1 && c.shardsOn(1) == whole {
+			return fitness.Relief{Steps: fitness.FullWeight + 1}
+		}
+		return fitness.Relief{}
+	}
+	c.pass(24 * time.Hour)
+	before := c.top.Version
+	if c.pass(24 * time.Hour); c.top.Version == before || c.top.Version > before+4 {
+		t.Errorf("on the second day, the topology changed %d times", c.top.Version-before)
+	}
+}
+
+func TestOtherChangesDoNotPutOffANodesReplicas(t *testing.T) {
+	c := newCluster(t, 3, "      ")
+	whole := c.shardsOn(1)
+	c.top = topology.Spare(c.top, 1, 1)
+	for range 3 {
+		c.top = proto.CloneOf(c.top)
+		c.pass(30 * time.Second)
+	}
+	if c.shardsOn(1) != whole {
+		t.Errorf("it holds %d of its %d", c.shardsOn(1), whole)
 	}
 }
 

@@ -22,7 +22,15 @@ type coreMeter struct {
 	available float64 // over about one
 	speed     float64 // cores times their clock, over about speedLasts
 	unused    float64 // the part of the supply, over as long
+	// Its speed, and how much of that it has used, over about roomLasts.
+	offered, taken float64
 }
+
+// roomLasts outlasts the queue that one node is left with when an even overload ends.
+const roomLasts = 2 * time.Second
+
+// room is the speed that the node has lately left unused.
+func (m *coreMeter) room() float64 { return max(m.offered-m.taken, 0) }
 
 // speedLasts evens out the steps of 10 ms in which a kernel tells of idle time.
 const speedLasts = 300 * time.Millisecond
@@ -39,6 +47,7 @@ func (m *coreMeter) full() bool { return m.unused < 0.2 }
 func (m *coreMeter) measure(o *Observations) Cores {
 	if m.speed == 0 {
 		m.available, m.speed, m.unused = o.Supply.Cores, o.Supply.Cores*o.Supply.Clock, 1
+		m.offered = m.speed
 	}
 	if elapsed := (o.Now - m.at).Seconds(); elapsed > 0 {
 		used, weight := (o.CPU-m.spent).Seconds()/elapsed, min(elapsed/speedLasts.Seconds(), 1)
@@ -46,6 +55,9 @@ func (m *coreMeter) measure(o *Observations) Cores {
 		m.unused += (max(1-used/max(o.Supply.Cores, 0.01), 0) - m.unused) * weight
 		m.available += (o.Supply.Cores - m.available) * min(elapsed, 1)
 		m.speed += (o.Supply.Cores*o.Supply.Clock - m.speed) * weight
+		weight = min(elapsed/roomLasts.Seconds(), 1)
+		m.offered += (o.Supply.Cores*o.Supply.Clock - m.offered) * weight
+		m.taken += (used*o.Supply.Clock - m.taken) * weight
 		m.at, m.spent = o.Now, o.CPU
 	}
 	return Cores{min(m.used, m.available), m.available}

@@ -27,6 +27,8 @@ type Observations struct {
 	Supply   Supply
 	// Weighed says that every node shares the leaders out by weight, so that this one may give up a part of them.
 	Weighed bool
+	// Spared is the part of a node's usual replicas that this one has been relieved of.
+	Spared float64
 
 	// Of Shards, Unreachable have no leader that answers.
 	Shards, Unreachable uint32
@@ -61,8 +63,8 @@ type Assessment struct {
 	Wait   Wait
 	Relief Relief
 	Cores  Cores
-	// Speed is its cores times their clock, for its peers to compare with theirs. It is 0 if that is unknown.
-	Speed float64
+	// Speed is its cores times their clock, for its peers to compare with theirs. It is 0 if that is unknown. Room is what it leaves unused.
+	Speed, Room float64
 	// LeastRoundTrip is the network's own, with no wait in any queue.
 	LeastRoundTrip time.Duration
 	Peers          map[uint32]Peer
@@ -102,10 +104,10 @@ func (j *Judge) Assess(o *Observations, now time.Duration) *Assessment {
 		wait.Link = 0
 	}
 	j.peers = judgePeers(j.peers, o, j.meter.mean, j.cores.speed, passed)
-	j.pace.judge(o, wait, j.meter.mean, besidePeers(j.cores.lasting(o.Supply), o.Alive), j.cores.idle(), j.started)
+	j.pace.judge(o, wait, j.meter.mean, j.cores.standing(o), j.started)
 
 	a := &Assessment{Started: j.started, Peers: j.peers, Lost: lostPeers(o, j.peers), Wait: j.meter.mean, Relief: j.pace.Relief, LeastRoundTrip: slices.Min(j.meter.trips[:])}
-	a.Cores, a.Speed = cores, j.cores.speed
+	a.Cores, a.Speed, a.Room = cores, j.cores.speed, j.cores.room()
 	a.Door, a.Mustering = j.door.judge(o, passed), j.muster.judge(o, passed)
 	if a.Mustering {
 		a.Door = Shut

@@ -8,7 +8,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/base/timing"
-	"fernmoor.example/reweave/internal/cluster/peerpb"
 )
 
 // Relief is the work that a slow node leaves to its peers. The zero value is none.
@@ -47,9 +46,6 @@ func (r Relief) Starved() bool { return r.Weight() == 0 && r.Cause == api.Resour
 const (
 	// A disk or a link is late while its wait is over timing.Late, and lateFactor times that of most peers.
 	lateFactor = 4
-	// A wait for a core shows no slow machine: in an overload the queue gathers at any node. So it is late
-	// only on a node with under equalFrom of its peers' speed.
-	equalFrom = 0.8
 	// roomUnder is the wait for a core of a node that has time to spare.
 	roomUnder = timing.Late / lateFactor
 	// It gives up more for each stepAfter by which its late looks outweigh the others. No look
@@ -74,8 +70,8 @@ type pace struct {
 	probation time.Duration
 }
 
-// judge takes the wait at one look, its mean, the node's speed as a part of its peers', and whether its cores are largely idle.
-func (p *pace) judge(o *Observations, now, mean Wait, speed float64, idle, started bool) {
+// judge takes the wait at one look, and its mean.
+func (p *pace) judge(o *Observations, now, mean Wait, cpu standing, started bool) {
 	elapsed := min(timing.Watch+o.Held, stepAfter/3+1)
 	if p.onTrial = max(0, p.onTrial-elapsed); p.onTrial == 0 && p.Steps <= p.failedAt {
 		p.probation = 0
@@ -85,7 +81,7 @@ func (p *pace) judge(o *Observations, now, mean Wait, speed float64, idle, start
 		return
 	}
 	cause := now.cause()
-	if speed < equalFrom && now.CPU > timing.Late && now.Disk < timing.Queue {
+	if (cpu.slower() || cpu.cramped()) && now.CPU > timing.Late && now.Disk < timing.Queue {
 		cause = api.Resource_RESOURCE_CPU
 	}
 	if p.Steps < allSteps && foundLate(o.ID, o.Alive, 0) {
@@ -96,26 +92,26 @@ func (p *pace) judge(o *Observations, now, mean Wait, speed float64, idle, start
 	switch {
 	case cause != api.Resource_RESOURCE_CPU && known:
 		lateness = latenessOf(now, usual)
-	case cause == api.Resource_RESOURCE_CPU && speed < equalFrom && started: // a node that starts has its log to replay
-		lateness = float64(now.CPU) / float64(timing.Late)
+	case cause == api.Resource_RESOURCE_CPU && started: // a node that starts has its log to replay
+		lateness = cpu.lateness(now.CPU)
 	}
 	if p.troubled += timing.Watch + o.Held; lateness > 1 {
 		p.well = max(0, p.well-leastProbation*elapsed/stepAfter)
 		counts := elapsed
 		if cause == api.Resource_RESOURCE_CPU {
-			counts = min(time.Duration(float64(elapsed)*evidenceOf(speed)), stepAfter/2)
+			counts = min(time.Duration(float64(elapsed)*cpu.evidence()), stepAfter/2)
 		}
 		if p.onTrial > 0 { // its speed is in no doubt
 			counts = max(counts, elapsed)
 		}
 		p.late, p.byCPU = p.late+counts, cause == api.Resource_RESOURCE_CPU
 		if p.late >= stepAfter && (cause == api.Resource_RESOURCE_CPU || p.stillLate(o, now)) {
-			p.stepDown(o, cause, mean.Longest(), speed, now.Disk >= timing.Queue)
+			p.stepDown(o, cause, mean.Longest(), cpu, now.Disk >= timing.Queue)
 		}
 		return
 	}
 	// On a machine with no idle time, the supply is only what the node has used. One that has caught up did not want more.
-	if p.byCPU && !o.Pressed() {
+	if p.byCPU && !o.Pressed() && !cpu.cramped() {
 		p.late = 0
 	}
 	// A full node's wait swings round the limit, so a look that is nearly late makes up for little.
@@ -123,9 +119,9 @@ func (p *pace) judge(o *Observations, now, mean Wait, speed float64, idle, start
 	if p.late = max(0, p.late-time.Duration((1-lateness)*float64(elapsed))); p.late == 0 && mean.Longest() <= limit {
 		p.troubled, p.atStep = 0, 0
 	}
-	// Its wait is short because it has shed the work. So it takes more than its speed can carry only while the load is light.
-	carries := p.Cause != api.Resource_RESOURCE_CPU || weightAt(speed) >= min(p.Weight()+1, FullWeight)
-	if p.Steps > 0 && (carries || idle) && 2*now.Longest() <= limit && p.hasRoom(o, mean, usual) {
+	// It takes more than it can carry only while the load is light.
+	carries := p.Cause != api.Resource_RESOURCE_CPU || cpu.mayTakeBack(p.Relief)
+	if p.Steps > 0 && (carries || cpu.idle) && 2*now.Longest() <= limit && p.hasRoom(o, mean, usual) {
 		if p.well += elapsed; carries && usual.CPU > timing.Late && mean.CPU < roomUnder { // the peers need it as much as it needed them
 			p.well += (leastProbation - stepAfter) * elapsed / stepAfter
 		}
@@ -133,13 +129,6 @@ func (p *pace) judge(o *Observations, now, mean Wait, speed float64, idle, start
 	} else if p.well > 0 {
 		p.well = max(0, p.well-elapsed)
 	}
-}
-
-// evidenceOf says how many times over a late look counts, at a part of the peers' speed. Equal nodes that share
-// a processor dip to 0.7 for a look or two, which counts a quarter. At 0.4 a look counts four times.
-func evidenceOf(speed float64) float64 {
-	deficit := max(equalFrom-speed, 0) / (1 - equalFrom)
-	return deficit * deficit
 }
 
 func latenessOf(now, usual Wait) float64 {
@@ -173,43 +162,23 @@ func usualWait(o *Observations, longestTrip time.Duration) (usual Wait, known bo
 	return Wait{lowerMedian(cpu), lowerMedian(disk), lowerMedian(link)}, true
 }
 
-// besidePeers divides a speed by one that most peers have, and two at least, or the last of them would be left with everything.
-// It returns 1 if there is none to go by. Release 0.7 tells no speed.
-func besidePeers(speed float64, alive map[uint32]*peerpb.Beacon) float64 {
-	speeds := make([]float32, 0, len(alive))
-	for _, peer := range alive {
-		if !peer.Unfit {
-			speeds = append(speeds, peer.Speed)
-		}
-	}
-	if speed == 0 || len(speeds) < 2 || lowerMedian(speeds) == 0 {
-		return 1
-	}
-	return speed / float64(lowerMedian(speeds))
-}
-
 func lowerMedian[T cmp.Ordered](values []T) T {
 	slices.Sort(values)
 	return values[(len(values)-1)/2]
 }
 
-// weightAt returns what a node can lead at a part of its peers' speed. Following is half of its work, and stays, so at half speed that is nothing.
-func weightAt(speed float64) int {
-	if speed >= equalFrom {
-		return FullWeight
-	}
-	return int(max(FullWeight*(2*speed-1), 0))
-}
-
 // stepDown gives up at once what a processor of that speed cannot carry, and then more if the wait stays.
 // Less work is no cure for a disk or a link, but a disk is allowed a fit of a second.
-func (p *pace) stepDown(o *Observations, cause api.Resource, wait time.Duration, speed float64, grave bool) {
+func (p *pace) stepDown(o *Observations, cause api.Resource, wait time.Duration, cpu standing, grave bool) {
 	first, draining := p.atStep == 0, wait < p.atStep/2
 	p.late, p.atStep = 0, wait
 	switch {
 	case draining, first && cause == api.Resource_RESOURCE_DISK && !grave:
 	case o.Weighed && cause == api.Resource_RESOURCE_CPU:
-		weight := weightAt(speed)
+		weight := cpu.carries()
+		if cpu.cramped() && wait >= timing.Queue { // its shards refuse reports, so there is no time for a step after another
+			weight = min(weight, weightAt(cpu.room))
+		}
 		if p.onTrial > 0 && p.Steps > 0 { // it was well until it took that step back
 			weight = FullWeight
 		}

@@ -59,7 +59,7 @@ func (c *cluster) run(d time.Duration) {
 			}
 			was := c.relief(i)
 			a := c.judges[i].Assess(o, c.now)
-			b := &peerpb.Beacon{Unfit: a.Unfit != "", Open: !a.Relief.Aside(), Stations: 100, Relief: a.Relief.Proto(), FindsLate: a.FindsLate(), Speed: float32(a.Speed)}
+			b := &peerpb.Beacon{Unfit: a.Unfit != "", Open: !a.Relief.Aside(), Stations: 100, Relief: a.Relief.Proto(), FindsLate: a.FindsLate(), Speed: float32(a.Speed), Room: float32(a.Room)}
 			a.Wait.Tell(b)
 			if c.beacons[o.ID], c.last[i] = b, a; a.Relief.Steps != was.Steps {
 				c.changes[i]++

@@ -798,6 +798,14 @@ func (m *Beacon) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.Room != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Room))))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xbd
+	}
 	if m.Speed != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Speed))))
@@ -2377,6 +2385,9 @@ func (m *Beacon) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.Speed != 0 {
+		n += 6
+	}
+	if m.Room != 0 {
 		n += 6
 	}
 	if m.IndexReady {
@@ -5174,6 +5185,17 @@ func (m *Beacon) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.Speed = float32(math.Float32frombits(v))
+		case 55:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Room", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Room = float32(math.Float32frombits(v))
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IndexReady", wireType)

@@ -93,6 +93,8 @@ type shape struct {
 	// coresFill has every node measure its cores, which are full from fullFrom on for fullFor, and otherwise idle.
 	coresFill         bool
 	fullFrom, fullFor time.Duration
+	// hiddenSlowness has every machine offer the same speed, so that a slow one shows only by the CPU time that its work takes.
+	hiddenSlowness bool
 }
 
 // cluster is one run.

@@ -15,6 +15,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/base/loop"
+	"fernmoor.example/reweave/internal/cluster/fitness"
 	"fernmoor.example/reweave/internal/cluster/peerpb"
 	"fernmoor.example/reweave/internal/cluster/topology"
 	"fernmoor.example/reweave/internal/node"
@@ -200,6 +201,10 @@ func (m *machine) start() {
 	}
 	if c.coresFill {
 		cfg.CPUTime = func() time.Duration { return time.Duration(cfg.Cores) * min(c.Now()-c.fullFrom, c.fullFor) }
+	}
+	if c.hiddenSlowness {
+		cfg.CPUTime = func() time.Duration { return time.Duration(cfg.Cores) * l.Worked() }
+		cfg.Supply = func(bool) fitness.Supply { return fitness.Supply{Cores: float64(cfg.Cores), Clock: 1} }
 	}
 	l.Go(func() {
 		err := l.run(ctx, cfg)

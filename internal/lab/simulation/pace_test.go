@@ -109,6 +109,23 @@ func TestWorkLeavesASlowProcessorAndComesBack(t *testing.T) {
 	})
 }
 
+// As when a neighbour takes its caches: the machine offers all its cores, and each does less.
+func TestWorkLeavesAProcessorThatOnlySeemsSound(t *testing.T) {
+	scenario(t, 50, func(s *shape) { paced(3)(s); s.hiddenSlowness = true }, func(c *cluster) {
+		c.startProcessors()
+		slow, speed := c.anyMachine(), pick(c, 0.4, 0.3, 0.2)
+		slow.runAt(speed)
+		c.wait(10 * time.Second)
+		if _, led := c.leaders(); led[slow.id] > 3 {
+			c.fail("10 s after node %d fell to %g of its speed, the nodes led %v", slow.id, speed, led)
+		}
+		c.wait(5 * time.Second)
+		c.requirePromptAnswers(20 * time.Second)
+		slow.runAt(1)
+		c.await("its share of the leaders", 2*patience, func() bool { _, led := c.leaders(); return led[slow.id] == 4 })
+	})
+}
+
 // Its own handover takes several turns, and each takes it a second.
 func TestFollowersTakeOverFromAStarvedLeader(t *testing.T) {
 	scenario(t, 25, paced(3), func(c *cluster) {

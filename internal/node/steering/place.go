@@ -114,10 +114,10 @@ func (p *Placer) followFitness(alive map[uint32]*peerpb.Beacon) map[uint32]int {
 
 // followAbsences marks nodes dead or active, if this node leads the metadata group.
 func (p *Placer) followAbsences(ctx context.Context, alive map[uint32]*peerpb.Beacon) {
-	seen := map[uint32]absence.Sighting{p.ID: {Here: true, Relief: p.Watcher.Assessment().Relief, Machine: space.Machine{MemoryBytes: p.Memory, MostReplicas: p.MostReplicas()}}}
+	seen := map[uint32]absence.Sighting{p.ID: {Here: true, Relief: p.Watcher.Assessment().Relief, Speed: p.Watcher.Assessment().Speed, Machine: space.Machine{MemoryBytes: p.Memory, MostReplicas: p.MostReplicas()}}}
 	for id, peer := range p.Watcher.Assessment().Peers {
 		machine := space.Machine{MemoryBytes: alive[id].GetMemoryBytes(), MostReplicas: alive[id].GetMostReplicas()}
-		seen[id] = absence.Sighting{Here: alive[id] != nil || peer.Lost() && peer.Estranged == 0, Away: peer.Estranged, Relief: peer.Relief, Machine: machine}
+		seen[id] = absence.Sighting{Here: alive[id] != nil || peer.Lost() && peer.Estranged == 0, Away: peer.Estranged, Relief: peer.Relief, Speed: float64(alive[id].GetSpeed()), Machine: machine}
 	}
 	p.Absences.See(p.top, seen, p.Process.Now())
 	var verdict absence.Verdict

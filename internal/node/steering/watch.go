@@ -99,7 +99,7 @@ func (w *Watcher) sendBeacon() {
 	w.beacon.Leads = w.Router.Claims()
 	news := proto.CloneOf(&w.beacon)
 	news.Stations, news.FsyncUs, news.RoundTripUs, news.CpuWaitUs, news.Speed, news.MostReplicas = 0, 0, 0, nil, 0, 0
-	news.LoadPercent, news.BacklogAffordedMs, news.BacklogPackMs = 0, nil, nil
+	news.Room, news.LoadPercent, news.BacklogAffordedMs, news.BacklogPackMs = 0, 0, nil, nil
 	w.Mesh.Broadcast(mesh.Beacon, commandpb.Encode(&w.beacon), !proto.Equal(news, w.told))
 	w.Mesh.Flush()
 	w.told = news
@@ -115,7 +115,7 @@ func (w *Watcher) tick(ctx context.Context) {
 	b := &w.beacon
 	b.TopologyVersion, b.DiskLow, b.Stations, b.Unreachable = top.Version, o.Disk.Full, uint32(o.Stations), o.Unreachable
 	a.Wait.Tell(b)
-	b.Speed = float32(a.Speed)
+	b.Speed, b.Room = float32(a.Speed), float32(a.Room)
 	b.Open, b.Unfit, b.Relief = a.Door == fitness.Open && !a.Relief.Aside(), a.Unfit != "", a.Relief.Proto()
 	b.Prefixes, b.MostReplicas, b.MemoryFull, b.MemoryBytes = w.Replicas.Prefixes(), w.MostReplicas(), w.MemoryFull(), w.Memory
 	b.HearsFit, b.HearsUnfit, b.HearsRelieved = fitness.Heard(o.Alive)
@@ -153,7 +153,7 @@ func (w *Watcher) tick(ctx context.Context) {
 	}
 	if a.Relief != was.Relief {
 		w.Logger.Info("the work that it leaves to the others has changed", "steps", a.Relief.Steps, "cause", a.Relief.Cause.String(),
-			"cores_available", a.Cores.Available, "cpu_wait_ms", a.Wait.CPU.Milliseconds(), "disk_wait_ms", a.Wait.Disk.Milliseconds(), "link_wait_ms", a.Wait.Link.Milliseconds())
+			"cores_used", a.Cores.Used, "cores_available", a.Cores.Available, "cpu_wait_ms", a.Wait.CPU.Milliseconds(), "disk_wait_ms", a.Wait.Disk.Milliseconds(), "link_wait_ms", a.Wait.Link.Milliseconds())
 	}
 }
 
@@ -195,6 +195,7 @@ func (w *Watcher) observe(top *api.Topology, held time.Duration) *fitness.Observ
 		Shards: uint32(len(live)), Detour: w.Router.HasDetour(), Replicas: w.placedReplicas(top),
 		Disk:  fitness.Disk{Full: w.Replicas.Disk().Full, Failing: health.Stalled != nil || hosted.Unreadable(w.Replicas) || hosted.ReadsHang(w.Replicas), Fsync: health.FsyncLatency, Unsynced: health.UnsyncedFor},
 		Peers: topology.Peers(top, w.ID), Alive: alive, RoundTrips: map[uint32]time.Duration{},
+		Spared: 1 - float64(topology.Share(topology.Find(top, w.ID)))/topology.FullShare,
 	}
 	if o.Now = w.lastTick; w.CPUTime != nil {
 		o.CPU = w.CPUTime()

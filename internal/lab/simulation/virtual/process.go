@@ -22,6 +22,7 @@ type Process struct {
 	StepCost time.Duration
 	// Slowness is the time that each unit of Work takes it.
 	Slowness time.Duration
+	worked   time.Duration
 	// Expects, if set, is asked when a task panics. If it says yes, only that task ends.
 	Expects func(cause any) bool
 
@@ -89,8 +90,12 @@ func (p *Process) Pause(d time.Duration) {
 
 // Work keeps the processor busy for some units of work, once the tasks that now run have come to their waits.
 func (p *Process) Work(units int) {
+	p.worked += time.Duration(units) * p.Slowness
 	p.busyUntil = max(p.busyUntil, p.world.now) + time.Duration(units)*p.Slowness
 }
+
+// Worked returns all the time that Work has taken so far.
+func (p *Process) Worked() time.Duration { return max(0, p.worked-max(0, p.busyUntil-p.world.now)) }
 
 // Leap makes the process find that a long time has passed, as after its machine was suspended, while
 // the world's clock stands still. Its timeouts come sooner by as much, and Awake leaves it out.
