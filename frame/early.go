@@ -58,6 +58,11 @@ func pairVersions(late, early *Layout) *Layout {
 	return late
 }
 
+// ForTag returns the early layout that tells the tag from the parity bits, in frames of l's size that have a usual reading of l's length.
+func (l *Layout) ForTag() *Layout {
+	return l.whole().twin.signing(l.size - leanOverhead - l.readingLen)
+}
+
 // signings has the early layouts of one size that tell the tag from the parity bits, by how many residues their frames have.
 type signings [MaxFill + 2]struct {
 	once   sync.Once

@@ -295,7 +295,12 @@ func lastOf(reports []byte) (last record.Report) {
 // try writes the first candidate whose tag holds, if there is one. Otherwise it may keep the best. Meters are wanted as in metersAt.
 func (c *checks) try(now time.Duration, request *peerpb.Candidates, wanted func(next uint32) bool) bool {
 	newest := lastOf(request.Reports)
-	if newest != nil && c.layoutOf(newest) != nil && c.layoutOf(newest).HasOnlyMIC() {
+	if newest == nil {
+		return false
+	}
+	if layout := c.layoutOf(newest); layout != nil && request.Listing != nil {
+		return c.tryListing(now, request, layout)
+	} else if layout != nil && layout.HasOnlyMIC() {
 		return c.tryPlain(now, request)
 	}
 	scope := c.scopeOfCandidates(request)

@@ -15,9 +15,6 @@ import (
 
 // tryPlain is try for a plain frame. A candidate that fails is never kept, since its later trials would be paid as a clean frame's.
 func (c *checks) tryPlain(now time.Duration, request *peerpb.Candidates) bool {
-	if request.Listing != nil {
-		return c.tryConformant(now, request)
-	}
 	layout := c.shard.Format.Layout(frame.Plain)
 	attempt := verify.Attempt{Station: lastOf(request.Reports).Payer(), Near: nearOf(request.Reports), Early: request.Early}
 	for _, candidate := range request.Candidates {

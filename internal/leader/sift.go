@@ -131,9 +131,14 @@ func (s *sieve) readAs(layout *frame.Layout) {
 	for i, data := range s.frames {
 		s.ciphers[i] = layout.AppendCipher(s.ciphers[i][:0], data)
 	}
-	mean := float64(4 * layout.ReadingLen())
+	s.layout = layout
+	s.measure(layout.ReadingLen())
+}
+
+func (s *sieve) measure(readingLen int) {
+	mean := float64(4 * readingLen)
 	deviation := math.Sqrt(mean / 2)
-	s.layout, s.likeBits, s.certainBits = layout, int(math.Floor(mean-likeDeviations*deviation)), int(math.Floor(mean-predict.Certain*deviation))
+	s.likeBits, s.certainBits = int(math.Floor(mean-likeDeviations*deviation)), int(math.Floor(mean-predict.Certain*deviation))
 }
 
 // compare tries some counters in a row.

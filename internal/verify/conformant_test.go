@@ -40,10 +40,10 @@ func knowsNothing(*frame.Uplink) frame.FCtrl { return frame.UnknownFCtrl }
 func acking(u *frame.Uplink) { u.Header.ACK = true }
 
 // proposing gives some readings the same chance.
-func proposing(heard []byte, readings ...[]byte) *Readings {
-	return &Readings{
-		Station: 1, Session: &tagging, TagKey: tagKey, FCnt: 77, Clear: slices.Concat(readings...), Chances: slices.Repeat([]float32{1 / float32(len(readings))}, len(readings)),
-		Copies: [][]byte{heard}, WholeTag: infer.WholeTagEvidence(1),
+func proposing(heard []byte, readings ...[]byte) *Conformant {
+	return &Conformant{
+		Readings: Readings{Station: 1, Session: &tagging, FCnt: 77, Clear: slices.Concat(readings...), Chances: slices.Repeat([]float32{1 / float32(len(readings))}, len(readings)), Copies: [][]byte{heard}},
+		TagKey:   tagKey, WholeTag: infer.WholeTagEvidence(1),
 		Evidence: func(sent []byte) (tag, mic float64) {
 			return infer.Evidence([]repair.Copy{{Frame: heard, SF: 8}}, sent, len(readings[0]))
 		},
@@ -92,7 +92,7 @@ func TestWhatProvesAConformantFrame(t *testing.T) {
 		"another port":                        {tagged(reading, func(u *frame.Uplink) { u.Header.Port++ }), nil},
 		"another counter":                     {tagged(reading, func(u *frame.Uplink) { u.FCnt += 1 << 16 }), nil},
 	} {
-		if got, _ := NewBudget(0, 1000).Conformant(0, proposing(c.heard, other, reading)); !bytes.Equal(got, c.want) {
+		if got := NewBudget(0, 1000).Conformant(0, proposing(c.heard, other, reading)); !bytes.Equal(got, c.want) {
 			t.Errorf("%s: got %x, want %x", name, got, c.want)
 		}
 	}
@@ -104,7 +104,7 @@ func TestAChangedReadingIsNotProvedByTheOldTag(t *testing.T) {
 	heard, b := spoilt(tagged(reading), -4, 0), NewBudget(0, 1000)
 	heard[tagAt+8] ^= 1
 	reading[0] ^= 1
-	if sent, ok := b.Conformant(0, proposing(heard, reading)); ok || b.Totals().Risk < openingStakes*0x1p-52 {
+	if sent := b.Conformant(0, proposing(heard, reading)); sent != nil || b.Totals().Risk < openingStakes*0x1p-52 {
 		t.Errorf("it gave %x, and was charged %+v", sent, b.Totals())
 	}
 }
@@ -119,8 +119,8 @@ func TestWrongReadingsPassAShortenedTagNoMoreOftenThanTheirStakesSay(t *testing.
 			reading := le.AppendUint64(nil, r.Uint64())
 			heard := tagged(reading)
 			le.PutUint16(heard[tagAt:], le.Uint16(heard[tagAt:])^uint16(r.IntN(1<<shortened)))
-			j := judge{Readings: proposing(heard, reading), provingBits: told + shortened - 1}
-			sent, paid := j.decide(stakes)
+			c := proposing(heard, reading)
+			sent, paid := c.decide(c, stakes, told+shortened-1)
 			if lost += paid; sent != nil {
 				passed++
 			}
@@ -160,9 +160,9 @@ func TestNoHeaderThatAStationShowsGivesAFrameThatWasNotSent(t *testing.T) {
 				for lost := range micLen + 1 {
 					heard := slices.Delete(spoilt(sent, -lost, 0), foptsAt, foptsAt+flags>>4)
 					heard[ctrlAt] = shown << 4
-					if got, ok := NewBudget(0, 1000).Conformant(0, proposing(heard, reading)); ok && !bytes.Equal(got, sent) {
+					if got := NewBudget(0, 1000).Conformant(0, proposing(heard, reading)); got != nil && !bytes.Equal(got, sent) {
 						t.Fatalf("%x gave %x, and %x was sent", heard, got, sent)
-					} else if ok {
+					} else if got != nil {
 						recovered++
 					}
 				}

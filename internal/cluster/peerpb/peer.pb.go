@@ -1272,7 +1272,7 @@ type Candidates struct {
 	WaitedS []uint32 `protobuf:"varint,9,rep,packed,name=waited_s,json=waitedS,proto3" json:"waited_s,omitempty"`
 	// For each report, as in a Stray.
 	Epochs []uint32 `protobuf:"varint,10,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
-	// For a conformant frame, this takes the place of the candidates.
+	// For a conformant frame, or a full one that has lost its equations, this takes the place of the candidates.
 	Listing       *Listing `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1392,7 +1392,7 @@ func (x *Candidates) GetListing() *Listing {
 	return nil
 }
 
-// Listing has the readings that one session may have sent in a conformant frame.
+// Listing has the readings that one session may have sent in a frame.
 type Listing struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Session   uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -1661,7 +1661,9 @@ type Stray struct {
 	// The record.Epoch in which its shard took it in.
 	Epoch uint32 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// In a look-up: a fingerprint may have one wrong symbol.
-	Near          bool `protobuf:"varint,60,opt,name=near,proto3" json:"near,omitempty"`
+	Near bool `protobuf:"varint,60,opt,name=near,proto3" json:"near,omitempty"`
+	// In a referral, in place of sender: NwkAddrs that one wrong symbol would have turned into the one that it shows.
+	Neighbours    []uint32 `protobuf:"fixed32,61,rep,packed,name=neighbours,proto3" json:"neighbours,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1743,6 +1745,13 @@ func (x *Stray) GetNear() bool {
 		return x.Near
 	}
 	return false
+}
+
+func (x *Stray) GetNeighbours() []uint32 {
+	if x != nil {
+		return x.Neighbours
+	}
+	return nil
 }
 
 type TypesRequest struct {
@@ -2204,7 +2213,7 @@ const file_peer_proto_rawDesc = "" +
 	"Resolution\x12\x12\n" +
 	"\x04held\x18\x01 \x03(\x04R\x04held\x12\x18\n" +
 	"\afinding\x18\x02 \x01(\fR\afinding\x12\x18\n" +
-	"\avouched\x18\x03 \x01(\fR\avouched\"\xa6\x01\n" +
+	"\avouched\x18\x03 \x01(\fR\avouched\"\xc6\x01\n" +
 	"\x05Stray\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12\x16\n" +
@@ -2212,7 +2221,10 @@ const file_peer_proto_rawDesc = "" +
 	"\x06sender\x18\x04 \x01(\rR\x06sender\x12\x19\n" +
 	"\bwaited_s\x18\x05 \x01(\rR\awaitedS\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\rR\x05epoch\x12\x12\n" +
-	"\x04near\x18< \x01(\bR\x04near\"Z\n" +
+	"\x04near\x18< \x01(\bR\x04near\x12\x1e\n" +
+	"\n" +
+	"neighbours\x18= \x03(\aR\n" +
+	"neighbours\"Z\n" +
 	"\fTypesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x124\n" +
 	"\aorigins\x18\x02 \x03(\v2\x1a.reweave.control.v1.OriginR\aorigins\"P\n" +

@@ -1619,6 +1619,17 @@ func (m *Stray) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Neighbours) > 0 {
+		for iNdEx := len(m.Neighbours) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Neighbours[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Neighbours)*4))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
+	}
 	if m.Near {
 		i--
 		if m.Near {
@@ -2609,6 +2620,9 @@ func (m *Stray) SizeVT() (n int) {
 	}
 	if m.Near {
 		n += 3
+	}
+	if len(m.Neighbours) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Neighbours)*4)) + len(m.Neighbours)*4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6743,6 +6757,58 @@ func (m *Stray) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Near = bool(v != 0)
+		case 61:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.Neighbours = append(m.Neighbours, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.Neighbours) == 0 {
+					m.Neighbours = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.Neighbours = append(m.Neighbours, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Neighbours", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -37,7 +37,11 @@ func (t *term) considerAll(from uint32, notes []byte) {
 // consider serves a referral. The leader knows its frame, or mends it, or leaves it to the search.
 func (t *term) consider(from uint32, stray *peerpb.Stray) {
 	for report := range record.Reports(stray.Report) {
-		finding, senders := t.leader.Consider(frame.NwkAddr(stray.Sender), report)
+		addr, found := t.leader.Referred(stray, report)
+		if !found {
+			continue
+		}
+		finding, senders := t.leader.Consider(addr, report)
 		if finding != nil {
 			t.vouch(int(stray.Shard), stray.Held, report, finding)
 		} else if len(senders) > 0 {

@@ -69,7 +69,7 @@ var (
 	sparseSymbols = shape{bursts: 3, length: 1.4}
 	// Another frame spoils nearly all symbols that it overlaps if it is the stronger, and otherwise some.
 	strongerFrame = shape{bursts: 0.6, length: 50, before: 0.12}
-	weakerFrame   = shape{bursts: 8, length: 2}
+	weakerFrame   = shape{bursts: 10, length: 4}
 	scatteredBits = shape{bursts: 4.5, length: 1}
 	// A drifting carrier has many symbols read one bin off, which is one bit each.
 	drift = shape{bursts: 22, length: 1}

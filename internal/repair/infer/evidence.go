@@ -2,6 +2,8 @@ package infer
 
 import (
 	"math"
+	"math/bits"
+	"sync/atomic"
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/repair"
@@ -21,40 +23,80 @@ func WholeTagEvidence(copies int) float64 {
 //
 // Each ratio is the chance that the field is damaged just as a copy shows, given that copy's other damage, over the chance of a random value.
 func Evidence(copies []repair.Copy, sent []byte, readingLen int) (tag, mic float64) {
-	c := standardCode(len(sent), readingLen)
-	readingAt := int(c.readingAt[0])
-	logs := c.evidenceOf(copies, sent, [...]span{{readingAt - 8*frame.PayloadTagLen, readingAt}, {c.bits - 8*micLen, c.bits}})
+	var fields [2]bitset
+	micAt := 8 * (len(sent) - micLen)
+	fields[0].setSpan(span{micAt - 8*(readingLen+frame.PayloadTagLen), micAt - 8*readingLen})
+	fields[1].setSpan(span{micAt, 8 * len(sent)})
+	logs := gridsOf(len(sent)).evidenceOf(copies, sent, fields[:], bitset{})
 	return logs[0], logs[1]
 }
 
-func (c *standard) evidenceOf(copies []repair.Copy, sent []byte, fields [2]span) (logs [2]float64) {
-	var ratios [len(fields)]float64
+// TagEvidence is Evidence for the tag of a full frame, whose layout must be ForTag. The parity bits follow from the tag, and so must have no say.
+func TagEvidence(l *frame.Layout, copies []repair.Copy, sent []byte) float64 {
+	var tag [1]bitset
+	var parity bitset
+	for at := range 8 * len(sent) {
+		if field := l.Field(at); field == frame.FieldTag {
+			tag[0].set(at)
+		} else if field > frame.FieldReading {
+			parity.set(at)
+		}
+	}
+	return gridsOf(len(sent)).evidenceOf(copies, sent, tag[:], parity)[0]
+}
+
+// grids are those of the frames of one size.
+type grids struct {
+	singleBits *grid
+	symbols    [maxSF + 1]*grid
+}
+
+// gridsBySize is for the whole process.
+var gridsBySize [frame.MaxSize + 1]atomic.Pointer[grids]
+
+func gridsOf(size int) *grids {
+	g := gridsBySize[size].Load()
+	if g == nil {
+		g = &grids{singleBits: runGrid(8*size, 1)}
+		for sf := minSF; sf <= maxSF; sf++ {
+			g.symbols[sf] = symbolGrid(8*size, frame.BitsPerSymbol(sf), sf-minSF)
+		}
+		gridsBySize[size].Store(g)
+	}
+	return g
+}
+
+// evidenceOf weighs up to two fields in turn, and never looks at the hidden bits.
+func (g *grids) evidenceOf(copies []repair.Copy, sent []byte, fields []bitset, hidden bitset) (logs [2]float64) {
+	var ratios [len(logs)]float64
 	var truth bitset
 	truth.load(sent)
 	for _, heard := range copies {
-		var flips, unseen bitset
+		var flips bitset
 		flips.load(heard.Frame)
-		for w := range c.words {
+		unseen := hidden
+		for w := range flips {
 			flips[w] ^= truth[w]
-		}
-		unseen.setSpan(fields[0])
-		unseen.setSpan(fields[1])
-		before := c.logRatio(heard.SF, &flips, &unseen)
-		for i, field := range fields {
-			wrong := 0
-			for at := field.from; at < field.to; at++ {
-				unseen.flip(at)
-				wrong += int(flips.bit(at))
+			for i := range fields {
+				unseen[w] |= fields[i][w]
 			}
-			after := c.logRatio(heard.SF, &flips, &unseen)
+		}
+		before := g.logRatio(heard.SF, &flips, &unseen)
+		for i := range fields {
+			width, wrong := 0, uint64(0)
+			for w, field := range &fields[i] {
+				unseen[w] &^= field
+				width, wrong = width+bits.OnesCount64(field), wrong|flips[w]&field
+			}
+			after := g.logRatio(heard.SF, &flips, &unseen)
 			if ratios[i] += (1 - wholeShare) * math.Exp2(after-before); wrong == 0 {
-				ratios[i] += math.Ldexp(wholeShare, field.to-field.from)
+				ratios[i] += math.Ldexp(wholeShare, width)
 			}
 			before = after
 		}
 	}
-	for i, sum := range ratios {
-		logs[i] = math.Log2(sum / float64(len(copies)))
+	for i := range fields {
+		logs[i] = math.Log2(ratios[i] / float64(len(copies)))
 	}
 	return logs
 }
@@ -80,13 +122,13 @@ var (
 )
 
 // logRatio returns the log of how much likelier the flips are as damage than by chance, leaving out some bits.
-func (c *standard) logRatio(sf uint8, flips, unseen *bitset) float64 {
+func (g *grids) logRatio(sf uint8, flips, unseen *bitset) float64 {
 	const symbolsShare = 0.8
-	byBits := ofBits.logRatio(c.singleBits, flips, unseen)
+	byBits := ofBits.logRatio(g.singleBits, flips, unseen)
 	if sf < minSF || sf > maxSF {
 		return byBits
 	}
-	bySymbols := ofSymbols.logRatio(c.symbols[sf], flips, unseen)
+	bySymbols := ofSymbols.logRatio(g.symbols[sf], flips, unseen)
 	most := max(byBits, bySymbols)
 	return most + math.Log2(symbolsShare*math.Exp2(bySymbols-most)+(1-symbolsShare)*math.Exp2(byBits-most))
 }

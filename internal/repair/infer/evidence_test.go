@@ -13,7 +13,10 @@ import (
 // The cap rests on this. With a tag of 7 bits and a MIC of 3, every value of both can be tried.
 func TestEvidenceHasAMeanOfOneOverAllShortTags(t *testing.T) {
 	const size, tagAt, micAt = 29, 9, 25
-	r, c := rand.New(rand.NewPCG(1, 2)), standardCode(size, 8)
+	r, c := rand.New(rand.NewPCG(1, 2)), gridsOf(size)
+	fields := make([]bitset, 2)
+	fields[0].setSpan(span{8 * tagAt, 8*tagAt + 7})
+	fields[1].setSpan(span{8 * micAt, 8*micAt + 3})
 	for trial := range 12 {
 		sent, sf := make([]byte, size), []int{7, 8, 9, 10, 12, 0}[trial%6]
 		var copies []repair.Copy
@@ -23,7 +26,7 @@ func TestEvidenceHasAMeanOfOneOverAllShortTags(t *testing.T) {
 		var ofTag, ofBoth float64
 		for value := range 1 << 10 {
 			sent[tagAt], sent[micAt] = byte(value&127), byte(value>>7)
-			logs := c.evidenceOf(copies, sent, [2]span{{8 * tagAt, 8*tagAt + 7}, {8 * micAt, 8*micAt + 3}})
+			logs := c.evidenceOf(copies, sent, fields, bitset{})
 			ofTag, ofBoth = ofTag+math.Exp2(logs[0]-10), ofBoth+math.Exp2(logs[0]+logs[1]-10)
 		}
 		if math.Abs(ofTag-1) > 1e-9 || math.Abs(ofBoth-1) > 1e-9 {

@@ -12,8 +12,9 @@ import (
 
 // A conformant frame has no equations. The decoder's views still show where its damage is, and so which
 // bytes of the reading are in doubt. Their likely values are listed, and the tag alone chooses among them.
+// The same serves a full frame whose tag has come early, if a collision has taken its equations.
 
-// A Listing is what the copies of a conformant frame may have carried.
+// A Listing is what the copies of a frame may have carried.
 type Listing struct {
 	// Readings lie end to end in the clear, likeliest first. Their Chances add up to at most 1.
 	Readings []byte
@@ -55,6 +56,49 @@ type option struct {
 func (s *Searcher) List(copies []repair.Copy, m *Match, header []byte, effort repair.Effort) *Listing {
 	l := &s.lister
 	l.begin(copies, m, header)
+	s.expected = l.expected
+	return l.list(effort)
+}
+
+// ListEarly is List for a full frame of version 3, whose sender has been Found. It returns nil if the copies seem to have lost too much of the tag.
+func (s *Searcher) ListEarly(copies []repair.Copy, m *Match) *Listing {
+	l := &s.lister
+	l.reset(l.codes.of(m.Layout))
+	m.Model.Predict(&l.prediction, m.Trace, m.FCnt)
+	if l.hear(copies, m); len(l.copies) == 0 {
+		return nil
+	}
+	l.predict(m)
+	if s.expected = l.expected; l.tagSpared(m.Layout.ForTag()) < leastSpared {
+		return nil
+	}
+	return l.list(repair.Full)
+}
+
+// leastSpared is low, since nothing shows where a collision has begun among slots that fill their nibbles.
+const leastSpared = 32
+
+// tagSpared returns how many bits of the tag the best copy is expected to have outside any burst.
+func (l *lister) tagSpared(layout *frame.Layout) (most float32) {
+	l.plan, l.erased = listPlans[repair.Full], resize(l.erased, l.bits)
+	for c := range l.copies {
+		all, spared := l.locate(l.look(c, false, nil), l.erased), float32(0)
+		for at, e := range l.erased {
+			if layout.Field(at) == frame.FieldTag {
+				spared += 1 - e/all
+			}
+		}
+		most = max(most, spared)
+	}
+	l.views = l.views[:0]
+	return most
+}
+
+func (l *lister) reset(c *code) {
+	l.code, l.worked, l.work, l.shares, l.views, l.groupNorm = c, l.worked+l.work, 0, standardDamage, l.views[:0], neverCost
+}
+
+func (l *lister) list(effort repair.Effort) *Listing {
 	l.plan = listPlans[effort]
 	for round := range l.plan.rounds {
 		l.widen(round, func(base int, helped bool, sent surprises) {
@@ -64,13 +108,11 @@ func (s *Searcher) List(copies []repair.Copy, m *Match, header []byte, effort re
 		})
 	}
 	l.listViews()
-	s.expected = l.expected
 	return &l.listing
 }
 
 func (l *lister) begin(copies []repair.Copy, m *Match, header []byte) {
-	l.code = &standardCode(len(copies[0].Frame), m.Layout.ReadingLen()).code
-	l.worked, l.work, l.shares, l.views, l.groupNorm = l.worked+l.work, 0, standardDamage, l.views[:0], neverCost
+	l.reset(standardCode(len(copies[0].Frame), m.Layout.ReadingLen()))
 	var space [frame.MaxReadingLen]byte
 	stream := space[:m.Layout.ReadingLen()]
 	(&frame.Session{Addr: m.Addr, AppSKey: m.AppKey}).KeyStream(1).ForReadings(frame.Conformant).XOR(stream, m.FCnt)

@@ -14,6 +14,8 @@ type plan struct {
 	work       int
 	rarest     float32 // the least share of a kind of damage that is looked for
 	rounds     int     // how many of them it runs
+	// bolder is by how many bits it goes past the usual limits on unknowns, and on trails that are outclassed.
+	bolder float32
 }
 
 var plans = [...]plan{
@@ -25,6 +27,9 @@ var plans = [...]plan{
 // A lone copy of a full frame gets more rounds than its effort has, unless the search is sparing. They find one
 // in a hundred of the lost readings that have a leak. For groups and other profiles they find too little for their CPU.
 const loneFullWork = 1_300_000
+
+// In version 3 the likeliest misses lack only a few bits of proof, so such a copy is searched further. See journal/the-last-point.md.
+const loneEarlyWork, loneEarlyBolder = 2_000_000, 2
 
 // With hurriedWork, a storm's Full searches take under half their time, and find three quarters of their readings.
 // A node that is short of CPU then gets to more of them. See journal/losing-a-node-in-a-surge.md.
@@ -41,7 +46,7 @@ type round struct {
 	excess float32
 }
 
-var rounds = [...]round{{16, 2}, {16, 2}, {50, 2}, {150, 6}, {210, 6}, {600, 6}}
+var rounds = [...]round{{16, 2}, {16, 2}, {50, 2}, {150, 6}, {210, 6}, {600, 6}, {1200, 6}}
 
 // A surprise under a burst adds eight unknowns for each byte. So a lone copy that has few equations to spare without one is
 // hardly ever found with one, and those are most of the copies that get so far. See journal/a-cheaper-search.md.
@@ -57,7 +62,10 @@ func (d *decoder) done() bool { return d.sure || d.work >= d.limit }
 func (d *decoder) search(effort repair.Effort, from int) {
 	d.plan, d.sure = plans[effort], false
 	if effort != repair.Quick && !d.hints.Sparing && len(d.copies) == 1 && d.layout.Profile() == frame.Full {
-		d.plan.work, d.plan.rounds = loneFullWork, len(rounds)
+		d.plan.work, d.plan.rounds = loneFullWork, len(rounds)-1
+		if d.layout.IsEarly() && !d.hints.Brief {
+			d.plan.work, d.plan.rounds, d.plan.bolder = loneEarlyWork, len(rounds), loneEarlyBolder
+		}
 	}
 	if d.hints.Hurried || d.hints.Brief {
 		d.plan.work = min(d.plan.work, hurriedWork)
@@ -130,8 +138,8 @@ const (
 func (d *decoder) follow(v *view, r *round) {
 	for _, t := range v.trails {
 		chance := t.fit - v.fit + *v.norm - v.cost
-		if chance > faintest && t.fit-v.fit > -outclassed && !d.done() {
-			d.guess(v, t, uint32(r.draws*exp2(chance/2)), r.excess+chance)
+		if chance > faintest && t.fit-v.fit > -outclassed-d.plan.bolder && !d.done() {
+			d.guess(v, t, uint32(r.draws*exp2(chance/2)), r.excess+d.plan.bolder+chance)
 		}
 	}
 }

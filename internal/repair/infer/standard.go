@@ -9,27 +9,17 @@ import (
 
 const micLen = 4
 
-// standard is the code of conformant frames of one size, which has no equations.
-// Its addrAt has all bits of the header that the sender and counter fix.
-type standard struct {
-	code
-	singleBits *grid
-	symbols    [maxSF + 1]*grid
-}
-
-// standardCodes maps a size and a reading's length to a *standard, for the whole process.
+// standardCodes maps a size and a reading's length to a *code, for the whole process.
 var standardCodes sync.Map
 
-func standardCode(size, readingLen int) *standard {
+// standardCode is that of conformant frames, which have no equations. Its addrAt has all bits of the header that the sender and counter fix.
+func standardCode(size, readingLen int) *code {
 	const typeBit, flagBits, foptsAt = 6, 5*8 + 4, 8
 	key := [2]int{size, readingLen}
 	if c, ok := standardCodes.Load(key); ok {
-		return c.(*standard)
+		return c.(*code)
 	}
-	c := &standard{code: code{layout: frame.FormatOf(readingLen).Layout(frame.Conformant), bits: 8 * size, words: (size + 7) / 8}, singleBits: runGrid(8*size, 1)}
-	for sf := minSF; sf <= maxSF; sf++ {
-		c.symbols[sf] = symbolGrid(c.bits, frame.BitsPerSymbol(sf), sf-minSF)
-	}
+	c := &code{layout: frame.FormatOf(readingLen).Layout(frame.Conformant), bits: 8 * size, words: (size + 7) / 8}
 	readingAt := size - micLen - readingLen
 	portAt := readingAt - frame.PayloadTagLen - 1
 	for at := range c.bits {
@@ -42,5 +32,5 @@ func standardCode(size, readingLen int) *standard {
 	}
 	c.halves, c.units, c.chains = slices.Repeat([]float32{0.5}, c.bits), slices.Repeat([]float32{1}, c.bits), newChains(c.bits)
 	stored, _ := standardCodes.LoadOrStore(key, c)
-	return stored.(*standard)
+	return stored.(*code)
 }

@@ -11,19 +11,18 @@ import (
 // bursts are, and solves for what is in them.
 type trail struct {
 	sweep
-	number   uint64 // no other trail of the decoder has had it
-	drawn    uint32
-	slack    float32  // see slackOf; it is set by the first guess
-	hopeless bool     // its damage has taken too much for the equations
-	covers   []uint64 // for each solve, the set of cells that it settled
-	doubts   []doubt
-	unknown  []float32 // unknown[k] is about how many bits are unknown in the first k cells
+	number  uint64 // no other trail of the decoder has had it
+	drawn   uint32
+	slack   float32  // see slackOf; it is set by the first guess
+	covers  []uint64 // for each solve, the set of cells that it settled
+	doubts  []doubt
+	unknown []float32 // unknown[k] is about how many bits are unknown in the first k cells
 }
 
 func (t *trail) begin(number uint64, c *chain, share float32, ratios []float32) {
 	t.run(c, share, ratios)
 	t.slack = 0
-	t.number, t.drawn, t.hopeless, t.covers, t.unknown = number, 0, false, t.covers[:0], t.unknown[:0]
+	t.number, t.drawn, t.doubts, t.covers, t.unknown = number, 0, t.doubts[:0], t.covers[:0], t.unknown[:0]
 }
 
 // tieBreak returns a cell, which is another for each solve.
@@ -35,15 +34,15 @@ func (t *trail) tieBreak() int {
 // guess goes on until the trail has had so many draws. Its first guess is that
 // there is no burst but those that are plain to see.
 func (d *decoder) guess(v *view, t *trail, draws uint32, most float32) {
-	if len(t.covers) == 0 && !t.hopeless {
+	if len(t.doubts) == 0 {
 		t.doubts = doubtsOf(t.doubts, t.grid, v.wrong)
 		t.slack = d.slackOf(t)
-		if t.hopeless = t.slack < -hopelessBy; !t.hopeless {
-			d.solve(v, t, nil, 0)
-		}
 	}
-	if t.hopeless {
+	if t.slack < -hopelessBy-3*d.plan.bolder {
 		return
+	}
+	if len(t.covers) == 0 {
+		d.solve(v, t, nil, 0)
 	}
 	if t.scatters {
 		// Guesses at single bits are nearly always wrong, but each solve tries

@@ -1,8 +1,11 @@
 package search
 
 import (
+	"iter"
+	"maps"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -14,9 +17,10 @@ import (
 )
 
 // A weak interferer spoils some symbols all along a frame, and so often hits the address and both fingerprints.
-// Such a copy is looked up once more, with every value of each symbol under a fingerprint. See journal/damaged-addresses.md.
+// Such a copy is looked up once more, with every value of each symbol under a fingerprint.
+// The leaders also compare it with the meters at each address that is one wrong symbol away. See journal/damaged-addresses.md.
 
-// One such look-up takes about 25 µs. A worker makes one in nearEvery at most, and may save up for nearBurst.
+// One such look-up takes about 25 µs, and a comparison twice that. A worker makes one in nearEvery at most, and may save up for nearBurst.
 const nearEvery, nearBurst = 2 * time.Millisecond, 200 * time.Millisecond
 
 // seekNear does that for a copy which is not a stray, if there is CPU to spare.
@@ -24,7 +28,61 @@ func (w *Worker) seekNear(c *Copy) {
 	if now := w.now(); c.Request != nil && w.nearAt <= now && w.calm() && w.cfg.Predicts() {
 		stray := w.stray(c)
 		stray.Near, w.nearAt = true, max(w.nearAt, now-nearBurst)+nearEvery
-		w.cfg.Seek(stray)
+		if w.cfg.Seek(stray); w.earlyTags.has(c) { // whom that has found may be a stranger
+			w.nearAt += nearEvery
+			w.askNeighbours(c)
+		}
+	}
+}
+
+// earlyTags says whether the search has met standard frames, and others, whose tags come early. No others survive so much damage.
+type earlyTags struct{ standard, full atomic.Bool }
+
+func (e *earlyTags) has(c *Copy) bool {
+	return c.plain && e.standard.Load() || !c.plain && e.full.Load()
+}
+
+func note(met *atomic.Bool) {
+	if !met.Load() { // all workers share it
+		met.Store(true)
+	}
+}
+
+func (w *Worker) askNeighbours(c *Copy) {
+	byShard, shards := map[int][]uint32{}, w.cfg.Shards()
+	for addr := range neighbours(c.addr, c.plain, int(c.Report.SF())) {
+		byShard[shards.OfAddr(addr)] = append(byShard[shards.OfAddr(addr)], uint32(addr))
+	}
+	for _, number := range slices.Sorted(maps.Keys(byShard)) {
+		stray := w.stray(c)
+		stray.Sender, stray.Neighbours = byShard[number][0], byShard[number]
+		w.cfg.Refer(stray)
+	}
+}
+
+// neighbours yields the addresses that differ from one in a single symbol. In a full frame those are 36 at SF10, and 316 at SF7.
+func neighbours(shown frame.NwkAddr, standard bool, sf int) iter.Seq[frame.NwkAddr] {
+	const addrBits, afterMHDR = 32 - frame.PrefixBits, 8
+	const inHeader = 4 // symbols of the radio's first block, which has a stronger code
+	return func(yield func(frame.NwkAddr) bool) {
+		if sf < frame.MinSF || sf > frame.MaxSF {
+			return
+		}
+		var symbols [addrBits]frame.NwkAddr // the bits of each
+		for bit := range addrBits {
+			at := bit
+			if standard {
+				at += afterMHDR
+			}
+			symbols[frame.SymbolOf(at, sf)] |= 1 << bit
+		}
+		for _, symbol := range symbols[inHeader:] {
+			for flips := symbol; flips != 0; flips = (flips - 1) & symbol {
+				if !yield(shown ^ flips) {
+					return
+				}
+			}
+		}
 	}
 }
 

@@ -131,6 +131,7 @@ type Pool struct {
 	earshot       earshot.Map
 	unusual       unusualTables
 	prices        prices
+	earlyTags     earlyTags
 
 	// Shards hand over copies and findings under a lock of their own, so that
 	// they never wait for grouping.

@@ -174,6 +174,9 @@ func (w *Worker) search(effort repair.Effort) (likely bool) {
 	if effort == repair.Quick {
 		w.putOff = w.identify()
 	}
+	if w.first() && !w.putOff && !w.blind && !w.match.Found() && w.earlyTags.has(w.copy) { // it will get no Full search
+		w.seekNear(w.voters[0])
+	}
 	if w.putOff || !w.blind && !identified(w.match, w.referred) || !w.affordable() {
 		return false
 	}
@@ -221,7 +224,9 @@ func (w *Worker) searchAs(layout *frame.Layout, effort repair.Effort) (likely bo
 	hints.Sparing = !w.calm() || !w.match.Certain() && w.predictionKnowsBetter()
 	hints.Hurried, hints.Brief = w.cfg.Level() >= admit.Defer, w.brief
 	hints.Glimpsed = w.match.FCnt-w.match.Next < infer.LikelyAhead && !w.copy.again()
-	return w.propose(layout, w.searcher.Candidates(equations, w.copies, w.match, hints, effort))
+	likely = w.propose(layout, w.searcher.Candidates(equations, w.copies, w.match, hints, effort))
+	w.searchEarlyTag(effort, likely)
+	return likely
 }
 
 // searchNewRanges looks for a frame whose prefix no meter has yet, so that it can be kept for its keys.

@@ -288,9 +288,18 @@ func (n *node) seek(stray *peerpb.Stray) (referred bool) {
 
 func (n *node) sendReferral(stray *peerpb.Stray) {
 	addr, c := frame.NwkAddr(stray.Sender), &search.Copy{Shard: int(stray.Shard), Number: stray.Held, Report: stray.Report, Origin: self}
+	referral := &peerpb.Stray{Sender: stray.Sender, Neighbours: stray.Neighbours}
 	n.requests = append(n.requests, func() {
 		n.visit(addr)
+		for _, neighbour := range referral.Neighbours {
+			n.visit(frame.NwkAddr(neighbour))
+		}
 		s, began := n.shardAt(addr), time.Now()
+		addr, found := s.leader.Referred(referral, c.Report)
+		if !found {
+			n.worked(c.Report.ID(), time.Since(began))
+			return
+		}
 		finding, senders := s.leader.Consider(addr, c.Report)
 		mended := len(senders) > 0 && c.Number < held.Again && s.leader.Mend(n.now, leader.Nobody, c.Report, record.Age{}, senders)
 		if n.worked(c.Report.ID(), time.Since(began)); mended {

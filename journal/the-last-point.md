@@ -1,0 +1,1 @@
+# The last point of version 3
