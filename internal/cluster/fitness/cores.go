@@ -42,7 +42,9 @@ func (m *coreMeter) lasting(s Supply) float64 { return max(m.speed, s.Cores*s.Cl
 func (m *coreMeter) idle() bool { return m.unused > 0.5 }
 
 // full reports whether the node has lately used nearly all that it was offered.
-func (m *coreMeter) full() bool { return m.unused < 0.2 }
+func (m *coreMeter) full() bool { return isFull(m.unused, 1) }
+
+func isFull(unused, offered float64) bool { return unused < 0.2*offered }
 
 func (m *coreMeter) measure(o *Observations) Cores {
 	if m.speed == 0 {

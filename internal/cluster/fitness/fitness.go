@@ -56,6 +56,8 @@ type Assessment struct {
 	Mustering bool
 	// MoveStations is how many it should send elsewhere now.
 	MoveStations int
+	// Thronged says that it has done so for want of room, and is still full. Its peers then send it none back for their number's sake.
+	Thronged bool
 	// Unfit is the cause for which it should lead nothing, if any. Shed says that it should hand over.
 	Unfit string
 	Shed  bool
@@ -88,6 +90,8 @@ type Judge struct {
 	cores          coreMeter
 	pace           pace
 	crowding       crowding
+	thronged       bool
+	leaving        float64 // the part of a station that is still to be moved for room
 	peers          map[uint32]Peer
 }
 
@@ -114,7 +118,8 @@ func (j *Judge) Assess(o *Observations, now time.Duration) *Assessment {
 	}
 	a.Serving = serving && a.Door != Shut && !o.Stopping
 	a.Ready = ready && a.Serving
-	a.MoveStations = j.excessStations(o, passed)
+	a.MoveStations = j.stationsToMove(o, passed)
+	a.Thronged = j.thronged
 	j.full = max(0, j.full-passed)
 	if o.Disk.Full {
 		j.full = fullRemembered

@@ -28,9 +28,10 @@ type cluster struct {
 	strain func(node int, o *Observations) (looks bool)
 }
 
-func newCluster() *cluster {
-	const nodes = 3
-	c := &cluster{judges: make([]Judge, nodes), last: make([]*Assessment, nodes), changes: make([]int, nodes), beacons: map[uint32]*peerpb.Beacon{}, speeds: []float64{1, 1, 1}, trip: quick}
+func newCluster() *cluster { return newClusterOf(3) }
+
+func newClusterOf(nodes int) *cluster {
+	c := &cluster{judges: make([]Judge, nodes), last: make([]*Assessment, nodes), changes: make([]int, nodes), beacons: map[uint32]*peerpb.Beacon{}, speeds: slices.Repeat([]float64{1}, nodes), trip: quick}
 	c.run(time.Second)
 	return c
 }
@@ -59,7 +60,7 @@ func (c *cluster) run(d time.Duration) {
 			}
 			was := c.relief(i)
 			a := c.judges[i].Assess(o, c.now)
-			b := &peerpb.Beacon{Unfit: a.Unfit != "", Open: !a.Relief.Aside(), Stations: 100, Relief: a.Relief.Proto(), FindsLate: a.FindsLate(), Speed: float32(a.Speed), Room: float32(a.Room)}
+			b := &peerpb.Beacon{Unfit: a.Unfit != "", Open: !a.Relief.Aside(), Stations: uint32(o.Stations), Relief: a.Relief.Proto(), FindsLate: a.FindsLate(), Speed: float32(a.Speed), Room: float32(a.Room), Thronged: a.Thronged}
 			a.Wait.Tell(b)
 			if c.beacons[o.ID], c.last[i] = b, a; a.Relief.Steps != was.Steps {
 				c.changes[i]++

@@ -890,6 +890,8 @@ type Beacon struct {
 	Speed float32 `protobuf:"fixed32,54,opt,name=speed,proto3" json:"speed,omitempty"`
 	// As much of that as it has left unused in the last few seconds.
 	Room float32 `protobuf:"fixed32,55,opt,name=room,proto3" json:"room,omitempty"`
+	// It has moved stations for want of room, and is still full.
+	Thronged bool `protobuf:"varint,56,opt,name=thronged,proto3" json:"thronged,omitempty"`
 	// Set while it is slow.
 	Relief *api.Relief `protobuf:"bytes,51,opt,name=relief,proto3" json:"relief,omitempty"`
 	// Those of the peers that it hears itself.
@@ -1105,6 +1107,13 @@ func (x *Beacon) GetRoom() float32 {
 		return x.Room
 	}
 	return 0
+}
+
+func (x *Beacon) GetThronged() bool {
+	if x != nil {
+		return x.Thronged
+	}
+	return false
 }
 
 func (x *Beacon) GetRelief() *api.Relief {
@@ -2125,7 +2134,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x03day\x18\x01 \x01(\rR\x03day\x12!\n" +
 	"\ras_of_unix_ms\x18\x02 \x01(\x03R\n" +
 	"asOfUnixMs\x120\n" +
-	"\baccounts\x18\x03 \x01(\v2\x14.reweave.v1.AccountsR\baccounts\"\xa1\b\n" +
+	"\baccounts\x18\x03 \x01(\v2\x14.reweave.v1.AccountsR\baccounts\"\xbd\b\n" +
 	"\x06Beacon\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12.\n" +
 	"\x05leads\x18\x02 \x03(\v2\x18.reweave.control.v1.LeadR\x05leads\x12\x14\n" +
@@ -2157,7 +2166,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x0fbacklog_pack_ms\x18% \x01(\x04H\x01R\rbacklogPackMs\x88\x01\x01\x12#\n" +
 	"\vcpu_wait_us\x182 \x01(\rH\x02R\tcpuWaitUs\x88\x01\x01\x12\x14\n" +
 	"\x05speed\x186 \x01(\x02R\x05speed\x12\x12\n" +
-	"\x04room\x187 \x01(\x02R\x04room\x12*\n" +
+	"\x04room\x187 \x01(\x02R\x04room\x12\x1a\n" +
+	"\bthronged\x188 \x01(\bR\bthronged\x12*\n" +
 	"\x06relief\x183 \x01(\v2\x12.reweave.v1.ReliefR\x06relief\x12F\n" +
 	"\x0ehears_relieved\x184 \x03(\v2\x1f.reweave.control.v1.HeardReliefR\rhearsRelieved\x12\x1d\n" +
 	"\n" +

@@ -115,7 +115,7 @@ func (w *Watcher) tick(ctx context.Context) {
 	b := &w.beacon
 	b.TopologyVersion, b.DiskLow, b.Stations, b.Unreachable = top.Version, o.Disk.Full, uint32(o.Stations), o.Unreachable
 	a.Wait.Tell(b)
-	b.Speed, b.Room = float32(a.Speed), float32(a.Room)
+	b.Speed, b.Room, b.Thronged = float32(a.Speed), float32(a.Room), a.Thronged
 	b.Open, b.Unfit, b.Relief = a.Door == fitness.Open && !a.Relief.Aside(), a.Unfit != "", a.Relief.Proto()
 	b.Prefixes, b.MostReplicas, b.MemoryFull, b.MemoryBytes = w.Replicas.Prefixes(), w.MostReplicas(), w.MemoryFull(), w.Memory
 	b.HearsFit, b.HearsUnfit, b.HearsRelieved = fitness.Heard(o.Alive)
