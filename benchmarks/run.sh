@@ -252,8 +252,9 @@ bench_cliffs() {
 		[after-overload]='-cores 0.4 after-overload'
 		[dearer-node]='dearer-node'
 		[flood]='flood'
+		[uneven]='-nodes 6 uneven'
 	)
-	for name in ${CASES:-slow-node slow-of-twelve half-speed stuck-backlog after-overload dearer-node flood restart-lockout}; do
+	for name in ${CASES:-slow-node slow-of-twelve half-speed stuck-backlog after-overload dearer-node flood uneven restart-lockout}; do
 		if [[ $name == restart-lockout ]]; then
 			go test -C test/faults -tags faults -count 1 -v -run '^TestRestartUnderACrowd$' -crowd "${CROWD:-4500}" || failed=1
 			continue

@@ -18,7 +18,7 @@ type figures map[string]any
 
 var cases = map[string]func(*rig) (figures, error){
 	"slow-node": slowNode, "stuck-backlog": stuckBacklog, "half-speed": halfSpeed, "after-overload": afterOverload,
-	"dearer-node": dearerNode, "flood": flood,
+	"dearer-node": dearerNode, "flood": flood, "uneven": uneven,
 }
 
 func main() {
@@ -33,7 +33,7 @@ func main() {
 	flag.Parse()
 	measure := cases[flag.Arg(0)]
 	if measure == nil {
-		log.Fatal("name one of slow-node, stuck-backlog, half-speed, after-overload, dearer-node and flood")
+		log.Fatal("name one of slow-node, stuck-backlog, half-speed, after-overload, dearer-node, flood and uneven")
 	}
 	r.overload *= r.cores * float64(r.nodes)
 	result, err := measure(r)
@@ -120,21 +120,26 @@ func afterOverload(r *rig) (figures, error) {
 
 // dearerNode has one node spend more CPU time on the same work, as beside a neighbour that takes its caches. Its machine seems as fast as the others.
 func dearerNode(r *rig) (figures, error) {
-	return r.beside(load{first: r.dearer})
+	return r.beside(0.6, load{first: r.dearer})
 }
 
 // flood has five meters send 1,200 frames a second each, which no radio can.
 func flood(r *rig) (figures, error) {
-	return r.beside(load{faultAt: 2 * second, flood: 5 * 1200})
+	return r.beside(0.6, load{faultAt: 2 * second, flood: 5 * 1200})
 }
 
-// beside plays 60% of the capacity beside some trouble, and judges the receipts from 10 s after that has begun.
-func (r *rig) beside(l load) (figures, error) {
+// uneven has every third node a little slower than the others, which alone moves no leader.
+func uneven(r *rig) (figures, error) {
+	return r.beside(0.65, load{uneven: []float64{0.82, 1, 1}})
+}
+
+// beside plays a part of the capacity beside some trouble, and judges the receipts from 10 s after that has begun.
+func (r *rig) beside(part float64, l load) (figures, error) {
 	capacity, err := r.capacity(1)
 	if err != nil {
 		return nil, err
 	}
-	l.rate, l.length, l.drain, l.speed = 0.6*capacity, 30*second, 20*second, 1
+	l.rate, l.length, l.drain, l.speed = part*capacity, 30*second, 20*second, 1
 	got, err := r.play(l)
 	if err != nil {
 		return nil, err

@@ -42,6 +42,8 @@ type load struct {
 	first string
 	// flood is the packets a second that five meters send among them, from faultAt on.
 	flood float64
+	// uneven has each node's part of its speed, from the start.
+	uneven []float64
 }
 
 // capacity returns the reports a second that are taken in an overload.
@@ -101,9 +103,15 @@ func (r *rig) play(l load) (result, error) {
 	config := play.Config{Traffic: traffic, Local: cluster, Interval: 2 * second, Drain: l.drain, OnPoint: func(p play.Point) { log.Print(p) }}
 	if r.cores < 1 {
 		whole = r.cores / float64(runtime.NumCPU())
+	}
+	if r.cores < 1 || l.uneven != nil {
 		config.During = func(context.Context, time.Time, sim.Fleet) (err error) {
-			for _, n := range cluster.Nodes() {
-				err = errors.Join(err, n.Throttle(whole))
+			for i, n := range cluster.Nodes() {
+				share := whole
+				if l.uneven != nil {
+					share *= l.uneven[i%len(l.uneven)]
+				}
+				err = errors.Join(err, n.Throttle(share))
 			}
 			return err
 		}
