@@ -375,8 +375,9 @@ func (l *Leader) hear(e *event) {
 	case eventVerified:
 		l.searches.verified(e.addr, e.finding, &e.seen, e.confirmed, e.delivered)
 		l.restarts.hear(e, &l.troubled)
-		if e.delivered && !l.IgnoreDrift {
-			l.drift.hear(int32(e.lead), func() time.Duration { return ageAt(l.nowMs(), e.seen.heardMs) })
+		age := func() time.Duration { return ageAt(l.nowMs(), e.seen.heardMs) }
+		if e.delivered && !l.IgnoreDrift && !l.restless.hear(e.addr, int32(e.lead), l.shard.Clock(), age) {
+			l.drift.hear(int32(e.lead), age)
 			l.aftermath.noteReading(int32(e.lead), l.shard.Clock())
 		}
 	case eventRecovered:

@@ -47,6 +47,7 @@ type term struct {
 	homes     homes
 	sieve     sieve
 	drift     drift
+	restless  restless
 	aftermath aftermath
 	troubled  troubled
 	hearings  []earshot.Hearing // of which Earshot has yet to learn
