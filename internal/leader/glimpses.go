@@ -164,6 +164,7 @@ func (g *glimpses) rebuildAt(addr frame.NwkAddr, reports []record.Report, noise 
 		_, rows = g.sieve.sift(addr, scope, g.frames...)
 	}
 	g.senders = g.senders[:0]
+	scope.behind = 0 // a glimpse tries only the likely counters
 	for _, r := range rows {
 		g.senders = g.appendSender(g.senders, r, len(newest.Frame()), scope, true)
 	}

@@ -57,7 +57,7 @@ func (g *Glimpser) PickAndGlimpse(copies []repair.Copy, senders []Sender) (*Matc
 
 // isNext reports whether some copy is certainly a sender's next frame, as nearly all are. It asks the guess that a glimpse needs anyway.
 func (g *Glimpser) isNext(copies []repair.Copy, s *Sender) bool {
-	if !s.isPredictable() || s.Elsewhere != nil || s.Trace.Gap(s.Next) <= 0 {
+	if !s.isPredictable() || s.Trace.Gap(s.Next) <= 0 {
 		return false
 	}
 	g.stream = resize(g.stream, s.Layout.ReadingLen())
@@ -65,7 +65,7 @@ func (g *Glimpser) isNext(copies []repair.Copy, s *Sender) bool {
 	(&frame.Session{Addr: s.Addr, AppSKey: s.AppKey}).KeyStream(1).XOR(g.stream, s.Next)
 	m := &g.match
 	*m = Match{Sender: *s, FCnt: s.Next, Likeness: predict.Certain, stream: g.stream}
-	m.Layout, m.Model, m.AppKey = s.Layout.At(int(copies[0].SF)), s.Model.At(s.Trace, s.Next), frame.Key{}
+	m.Layout, m.Model, m.AppKey, m.Elsewhere = s.Layout.At(int(copies[0].SF)), s.Model.At(s.Trace, s.Next), frame.Key{}, nil
 	g.expect(m)
 	return slices.ContainsFunc(copies, func(c repair.Copy) bool {
 		if len(c.Frame) != m.Layout.Size() {
