@@ -41,11 +41,14 @@ type KeyedVerdicts struct {
 // Key implements feed.Keyed.
 func (k KeyedVerdicts) Key(stored []byte) uint64 {
 	c := codec.Cursor{Data: stored}
-	report, f := record.NextReport(&c), record.NextFinding(&c)
-	switch {
-	case f.Reason == api.Reason_REASON_UNSPECIFIED:
-		return CopyKey(f.Session, f.FCnt)
-	case f.EUI != 0 || f.Session != 0:
+	report := record.NextReport(&c)
+	if len(c.Data) <= record.FindingHead {
+		return 0 // and it will not be packed
+	}
+	if reason, session, fcnt, _ := record.Peek(c.Data); reason == api.Reason_REASON_UNSPECIFIED {
+		return CopyKey(session, fcnt)
+	}
+	if f := record.NextFinding(&c); f.EUI != 0 || f.Session != 0 {
 		return FailureKey(f.EUI)
 	}
 	if layout := report.Layout(k.Format); layout != nil {

@@ -53,10 +53,16 @@ func (p *verdictColumns) reset() {
 
 func (p *verdictColumns) add(stored []byte) bool {
 	c := codec.Cursor{Data: stored}
-	r, reason, identity, rebuilt, repeat := record.NextReport(&c), c.U8(), c.Take(record.IdentityBytes), c.Small(), c.Small()
-	if c.Short || len(c.Data) > 0 {
+	r, finding := record.NextReport(&c), c.Data
+	if len(finding) < record.FindingHead+2 {
 		return false
 	}
+	reason, identity, frames := finding[0], finding[1:record.FindingHead], finding[record.FindingHead:]
+	end := 1 + int(frames[0])
+	if end >= len(frames) || end+1+int(frames[end]) != len(frames) {
+		return false
+	}
+	rebuilt, repeat := frames[1:end], frames[end+1:]
 	sent := rebuilt
 	if len(rebuilt) == 0 {
 		sent = r.Frame()
@@ -75,7 +81,7 @@ func (p *verdictColumns) add(stored []byte) bool {
 		p.repeats.add(repeat, like)
 		t.repeat = repeat
 	}
-	p.forms.Add(codec.Join(reason, source, byte(len(sent)), byte(len(rebuilt)), byte(len(repeat)), byte(profile)))
+	p.forms.Add(uint64(reason)|uint64(source)<<8|uint64(len(sent))<<16|uint64(len(rebuilt))<<24|uint64(len(repeat))<<32|uint64(profile)<<40)
 	return true
 }
 

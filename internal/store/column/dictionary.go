@@ -17,7 +17,7 @@ func (x *Index) Reset() {
 // Number returns a key's number, and whether it had one already.
 func (x *Index) Number(key uint64) (number int, known bool) {
 	if 4*len(x.keys) >= len(x.cells) {
-		x.cells = make([]uint32, max(64, 2*len(x.cells)))
+		x.cells = make([]uint32, max(1024, 2*len(x.cells)))
 		for i, k := range x.keys {
 			*x.cell(k) = uint32(i + 1)
 		}
@@ -46,9 +46,13 @@ func (x *Index) Warm(lookUps int) (sum byte) {
 	return sum
 }
 
-func (x *Index) cell(key uint64) *uint32 {
+func hash(key uint64) uint64 {
 	high, low := bits.Mul64(key, 0x9e3779b97f4a7c15)
-	for at := high ^ low>>32; ; at++ {
+	return high ^ low>>32
+}
+
+func (x *Index) cell(key uint64) *uint32 {
+	for at := hash(key); ; at++ {
 		if cell := &x.cells[at&uint64(len(x.cells)-1)]; *cell == 0 || x.keys[*cell-1] == key {
 			return cell
 		}
@@ -66,6 +70,13 @@ type Dictionary struct {
 
 // Add appends a value. It returns the value's number, and whether it came before.
 func (d *Dictionary) Add(v uint64) (number int, known bool) {
+	// Most values are in their first cell.
+	if x := &d.index; len(x.cells) > 0 {
+		if cell := x.cells[hash(v)&uint64(len(x.cells)-1)]; cell != 0 && x.keys[cell-1] == v {
+			d.numbers.Add(uint64(cell - 1))
+			return int(cell - 1), true
+		}
+	}
 	number, known = d.index.Number(v)
 	d.numbers.Add(uint64(number))
 	if !known {
