@@ -99,7 +99,7 @@ func BenchmarkTools(b *testing.B) {
 		"meters set " + externalID(1) + " --interval 15m",
 		"tail --no-follow", "tail --no-follow --audit", "tail --no-follow --meter " + externalID(0), "tail --no-follow --audit --meter " + oldest,
 		"tail --no-follow --since " + ended.Add(-time.Second).Format(time.RFC3339), "tail --no-follow --station 0000000000000001",
-		"meters export", "meters export --json", "report --read-within 3",
+		"meters export", "meters export --json", "report --read-within 3", "worklist", "alarms list",
 	} {
 		command(line, strings.Fields(line)...)
 	}
