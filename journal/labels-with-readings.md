@@ -47,4 +47,34 @@ Each figure is the seconds for a backlog of 300,000 readings. The forwarders ran
 - PostgreSQL has no such saving, since one backend's inserts set its pace, and its rows are wider. It is 4% slower by the middle runs and 11% by the mean, so it is at the limit of a tenth and not clearly inside it.
 - A forwarder takes 20 to 100 MB more, for the labels of the readings that it has read ahead. That did not grow from 1 to 6 million meters.
 - `meters export` pays for a look-up of each meter: 6 s at 1 million and 38 s at 6 million.
-- Nothing was run at 27 million.
+
+## At 27 million
+
+`BenchmarkTools` ran on one rented machine of 24 cores, with a million readings. Each forwarder ran three times, in turn with 0.7's, on the same nodes. The figures are seconds.
+
+| target | with labels | 0.7 | ratio of medians |
+|---|---|---|---|
+| PostgreSQL | 13.0, 14.8, 14.0 | 12.5, 11.2, 12.6 | **1.12** |
+| Kafka | 2.2, 2.0, 1.8 | 2.2, 1.9, 2.3 | 0.91 |
+| MQTT | 14.7, 13.9, 13.1 | 14.8, 13.9, 13.4 | 1.00 |
+| HTTP | 10.0, 9.3, 9.1 | 10.6, 10.1, 10.1 | 0.92 |
+| Network server | 13.5, 11.4, 15.0 | 12.9, 12.1, 17.3 | 1.04 |
+
+**PostgreSQL misses the limit of a tenth.** I guessed that the tags' JSON, which is made inside the transaction while the backend waits, was the cause. Making it during the `COPY` gave 11.5, 12.3 and 13.2 against 10.5, 9.8 and 12.4, which is no better, so that is not in the product.
+The forwarder's own CPU is 0.8 s more for a million rows. What is left is probably the backend's, which stores three more columns and parses one as `jsonb`. That was not profiled.
+
+Each command ran once, on meters with an external id and two tags.
+
+| command | 1M meters, s | 27M meters, s | its memory at 27M, MB |
+|---|---|---|---|
+| `meters import` | 5.6 | 96 | 1,696 |
+| `backup` | 2.4 | 27 | 576 |
+| `restore` | 7.1 | Not run, for lack of disk | |
+| `meters export`, and with `--json` | 1.3, 1.7 | 27, 34 | 282 |
+| `report --read-within 3`, and with `--postgres` | Not run, 2.3 | 28, 34 | 1,389 |
+| `worklist` | 0.15 | 1.4 | 46 |
+| `alarms list`, `status`, `report` | 0.05 | 0.05 | 42 |
+| `meters show` by external id | 0.3 | 0.3 | 42 |
+| The first `tail` of a million readings | 4.6 | 16 | 143 |
+
+The first reader that asks for labels has every node build its index, which took 80 s of their CPU in all. Later readers do not.
