@@ -24,7 +24,7 @@ verb_node() {
 
 # sample ID PID prints the kernel's counts for the node and its cores, and some of its metrics, every two seconds.
 sample() {
-	local kept='sessions|reports_acked_total|reports_refused_total|replicas\{role="leader"|second_passes_owed|lead_share_ratio|station_connections' asked metrics
+	local kept='sessions|reports_acked_total|reports_refused_total|replicas\{role="leader"|second_passes_owed|lead_share_ratio|station_connections|wait_seconds\{cause="cpu"' asked metrics
 	while sleep 2 && [ -e "/proc/$2/io" ]; do
 		asked=$EPOCHREALTIME
 		metrics=$(curl -s -m 30 "http://$HTTP/metrics" | grep -E "^reweave_($kept)" || true)
