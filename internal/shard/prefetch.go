@@ -22,7 +22,7 @@ func (d *delivery) prefetch(ops []entry.Op) {
 			d.prefetchCopy(op.Data[len(op.Reports):])
 		case entry.Resolve:
 			if h := d.held.Get(op.Number); h != nil {
-				table.AddValue(p, h)
+				table.AddWhole(p, h)
 			}
 			d.prefetchCopy(op.Data)
 		default:

@@ -3,3 +3,6 @@
 package prefetch
 
 func lines(*byte, uintptr) {}
+
+// All does nothing on this processor.
+func All([]Line) {}

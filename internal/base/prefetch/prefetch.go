@@ -21,3 +21,9 @@ func At(start unsafe.Pointer, size uintptr) Place { return Place{(*byte)(start),
 
 // Fetch asks for each cache line of the place. Other goroutines may be writing it.
 func (p Place) Fetch() { lines(p.start, p.size) }
+
+// A Line is a bare address, for All. As a pointer, each would cost a write barrier while the collector runs. A stale one does no harm.
+type Line uintptr
+
+// LineOf returns that at which a variable begins.
+func LineOf[T any](object *T) Line { return Line(unsafe.Pointer(object)) }

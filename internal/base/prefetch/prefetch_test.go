@@ -20,3 +20,14 @@ func TestFetchingChangesAndAllocatesNothing(t *testing.T) {
 		t.Errorf("it allocated %v times, and left %v", allocations, data)
 	}
 }
+
+func TestAnyLinesMayBeAskedFor(t *testing.T) {
+	value := 7
+	lines := []Line{0, LineOf(&value), ^Line(0), 1 << 20}
+	for end := range len(lines) + 1 {
+		All(lines[:end])
+	}
+	if value != 7 || lines[3] != 1<<20 {
+		t.Errorf("the value is now %d, and the lines %v", value, lines)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/base/prefetch"
 )
 
 // A bucket is a cache line: 14 entries of 36 bits, the newest first. An entry is a
@@ -30,10 +31,10 @@ func (all buckets) of(fingerprint uint64) [2]*bucket {
 	return [2]*bucket{(*bucket)(all[first*bucketWords:]), (*bucket)(all[second*bucketWords:])}
 }
 
-func (all buckets) prefetch(fingerprint uint64) {
-	for _, b := range all.of(fingerprint) {
-		b.prefetch()
-	}
+// appendLines appends those of a fingerprint's buckets.
+func (all buckets) appendLines(lines []prefetch.Line, fingerprint uint64) []prefetch.Line {
+	both := all.of(fingerprint)
+	return append(lines, prefetch.LineOf(both[0]), prefetch.LineOf(both[1]))
 }
 
 // insert puts e in the emptier of a fingerprint's buckets, unless one has it. If both are full, it returns the entry that has left the first.
@@ -55,15 +56,6 @@ func (all buckets) remove(fingerprint, e uint64) (found bool) {
 
 func entry(fingerprint uint64, addr frame.NwkAddr) uint64 {
 	return max(fingerprint&(1<<checkBits-1), 1)<<addrBits | uint64(addr)
-}
-
-// prefetch starts to fetch the bucket, so that the misses of several overlap.
-func (b *bucket) prefetch() {
-	if native {
-		prefetchNative(b)
-	} else {
-		atomic.LoadUint32(&b[0])
-	}
 }
 
 func (b *bucket) nibbles() uint64 {

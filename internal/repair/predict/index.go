@@ -7,6 +7,7 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/base/hugepage"
+	"fernmoor.example/reweave/internal/base/prefetch"
 )
 
 // An Index finds the meters whose predicted cipher text matches a frame's in a few
@@ -148,8 +149,12 @@ func (ix *Index) QueriesOf(dst []Query, cipher func(n int) []byte, known frame.N
 // Warm starts to fetch what some queries will read. Nearly all of a look-up is its cache misses, which then overlap.
 func (ix *Index) Warm(queries []Query) {
 	for _, t := range ix.table.Load().storeys(new([2]buckets)) {
-		for _, q := range queries {
-			t.prefetch(q.fingerprint)
+		for some := range slices.Chunk(queries, mostChanges) {
+			lines := make([]prefetch.Line, 0, 2*mostChanges)
+			for _, q := range some {
+				lines = t.appendLines(lines, q.fingerprint)
+			}
+			prefetch.All(lines)
 		}
 	}
 }

@@ -16,8 +16,3 @@ func insertNative(b *bucket, e uint64) (ousted uint64)
 
 //go:noescape
 func removeNative(b *bucket, e uint64) (found bool)
-
-// prefetchNative does not wait for the bucket, as a load would.
-//
-//go:noescape
-func prefetchNative(b *bucket)

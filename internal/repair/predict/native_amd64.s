@@ -143,9 +143,3 @@ TEXT ·removeNative(SB), NOSPLIT, $0-17
 done:
 	VZEROUPPER
 	RET
-
-// func prefetchNative(b *bucket)
-TEXT ·prefetchNative(SB), NOSPLIT, $0-8
-	MOVQ       b+0(FP), DI
-	PREFETCHT0 (DI)
-	RET

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/base/prefetch"
 	"fernmoor.example/reweave/internal/shard/record"
 )
 
@@ -16,8 +17,9 @@ type Scribe struct {
 	index  *Index
 
 	changes          []change
-	masks            []*mask // of the insertions
-	readings, wanted int     // and the entries that they have use for
+	lines            []prefetch.Line // scratch
+	masks            []*mask         // of the insertions
+	readings, wanted int             // and the entries that they have use for
 
 	// kinds are the last few since the flush. A fleet's readings come mixed, and a look in the Models costs a hash.
 	kinds []metKind
@@ -209,9 +211,11 @@ func (s *Scribe) makeChanges() {
 	for _, m := range s.masks {
 		t.use(m, now)
 	}
+	s.lines = s.lines[:0]
 	for _, c := range s.changes {
-		t.prefetch(c.fingerprint)
+		s.lines = t.appendLines(s.lines, c.fingerprint)
 	}
+	prefetch.All(s.lines)
 	for _, c := range s.changes {
 		t.apply(c)
 	}

@@ -121,7 +121,7 @@ func (o *Overview) mustRead(r table.Row) bool {
 
 func (o *Overview) prefetch(p *table.Prefetch, r table.Row) {
 	if page := int(r / pageSessions); page < len(o.pages) {
-		table.AddValue(p, &o.pages[page])
+		table.AddWhole(p, &o.pages[page])
 	}
 }
 

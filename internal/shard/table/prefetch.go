@@ -3,6 +3,8 @@ package table
 import (
 	"slices"
 	"unsafe"
+
+	"fernmoor.example/reweave/internal/base/prefetch"
 )
 
 // Most of a shard's time would go in waiting for memory: a session's row, a
@@ -18,36 +20,40 @@ const lineBytes = 64
 // Prefetch gathers places, and brings them into the cache together. With nothing else between the reads, far more of them overlap.
 type Prefetch struct {
 	count uint
-	sum   byte // keeps the compiler from dropping the reads
-	at    [3 * WarmBatch]*byte
+	sum   byte // keeps the compiler from dropping a sweep
+	at    [8 * WarmBatch]prefetch.Line
 }
 
-func (p *Prefetch) add(place *byte) {
+func (p *Prefetch) add(place prefetch.Line) {
 	if p.count >= uint(len(p.at)) {
 		p.Read()
 	}
-	p.at[p.count] = place
+	p.at[p.count%uint(len(p.at))] = place
 	p.count++
 }
 
-// Read reads all that has been added.
+// Read asks for all that has been added.
 func (p *Prefetch) Read() {
-	sum := p.sum
-	for _, place := range p.at[:p.count] {
-		sum += *place
-	}
-	p.count, p.sum = 0, sum
+	prefetch.All(p.at[:p.count])
+	p.count = 0
 }
 
-// AddBytes adds each cache line that some bytes lie in.
+// AddBytes adds each cache line that some bytes lie in. It goes by their count alone, since no processor could foresee how they are aligned.
 func (p *Prefetch) AddBytes(data []byte) {
-	for at := 0; at < len(data); at += lineBytes - int(uintptr(unsafe.Pointer(&data[at]))%lineBytes) {
-		p.add(&data[at])
+	if len(data) == 0 {
+		return
 	}
+	for at := 0; at < len(data)-1; at += lineBytes {
+		p.add(prefetch.LineOf(&data[at]))
+	}
+	p.add(prefetch.LineOf(&data[len(data)-1]))
 }
 
-// AddValue adds those of a variable.
-func AddValue[T any](p *Prefetch, v *T) {
+// AddValue adds the line in which a variable begins.
+func AddValue[T any](p *Prefetch, v *T) { p.add(prefetch.LineOf(v)) }
+
+// AddWhole adds all of a variable's.
+func AddWhole[T any](p *Prefetch, v *T) {
 	p.AddBytes(unsafe.Slice((*byte)(unsafe.Pointer(v)), unsafe.Sizeof(*v)))
 }
 
@@ -62,7 +68,7 @@ func (p *Prefetch) AddRow(t *Table, r Row) {
 func (p *Prefetch) AddKey(t *Table, key uint64) {
 	if t.rows > 0 {
 		cell, _ := t.probe(key)
-		p.add((*byte)(unsafe.Pointer(&t.index[cell])))
+		AddValue(p, &t.index[cell])
 	}
 }
 
@@ -77,7 +83,7 @@ func (p *Prefetch) AddRowsOf(t *Table, key uint64) {
 			return
 		}
 		if entry&^t.rowMask == tag {
-			p.add(&lying(t, Row(entry&t.rowMask-1))[0])
+			AddValue(p, &lying(t, Row(entry&t.rowMask-1))[0])
 		}
 	}
 }
@@ -94,7 +100,7 @@ func Sweep(p *Prefetch, array []byte) {
 // Warm reads the index's cells for each key, and then the start of the rows that they name.
 func (t *Table) Warm(keys []uint64) {
 	var ahead Prefetch
-	for some := range slices.Chunk(keys, len(ahead.at)) {
+	for some := range slices.Chunk(keys, 3*WarmBatch) {
 		for _, key := range some {
 			ahead.AddKey(t, key)
 		}
@@ -104,7 +110,6 @@ func (t *Table) Warm(keys []uint64) {
 		}
 		ahead.Read()
 	}
-	t.warmed += uint32(ahead.sum)
 }
 
 // WarmAhead is for a loop that looks items up in a table, and has come to the i-th.

@@ -58,7 +58,7 @@ func (s Sparse) Move(from, to Row) {
 }
 
 // PrefetchPage adds what says where a row lies.
-func (s Sparse) PrefetchPage(p *Prefetch, r Row) { AddValue(p, s.short.pageOf(r)) }
+func (s Sparse) PrefetchPage(p *Prefetch, r Row) { AddWhole(p, s.short.pageOf(r)) }
 
 // Prefetch adds what an edit of the row will visit, once its page has been read.
 func (s Sparse) Prefetch(p *Prefetch, r Row) {
