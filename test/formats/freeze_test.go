@@ -145,7 +145,10 @@ func (s *site) live(round int) {
 		for fcnt := range uint32(nextCounter) {
 			switch repairable := number%3 == 2; {
 			case fcnt == skipped && repairable:
-				hopeless = append(hopeless, one.damaged(fcnt, 32))
+				stranger := one // whose keys nobody has, or history would rebuild its reading
+				stranger.NwkSKey[0]++
+				stranger.AppSKey[0]++
+				hopeless = append(hopeless, stranger.damaged(fcnt, 32))
 			case fcnt == skipped:
 			case fcnt == nextCounter-1 && repairable:
 				reports = append(reports, one.damaged(fcnt, 2))

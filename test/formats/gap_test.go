@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 )
 
@@ -23,9 +24,7 @@ func freezeGap(t *testing.T, path string) {
 	s.check(s.Node(3).Start())
 	s.send(sentUnsplit, sentInAll, registered...)
 	s.check(os.WriteFile(s.path("readings.jsonl"), []byte(strings.Join(s.allReadings(len(registered)*sentInAll), "")), 0o600))
-	if !bytes.Contains(must(os.ReadFile(s.Node(3).Log)), []byte("skipped entries")) {
-		t.Fatal("node 3 has no gap")
-	}
+	await.Until(s, "node 3 has a gap", func() bool { return bytes.Contains(must(os.ReadFile(s.Node(3).Log)), []byte("skipped entries")) })
 	s.Node(1).Kill()
 	s.Node(3).Kill()
 	s.archive(path)
