@@ -30,6 +30,7 @@ const (
 
 	// mostWatched meters take about 0.5 MB. At most half of them are kept for looking random, so the rest can take turns.
 	mostWatched = 4096
+	filterBits  = 16 * mostWatched
 	// A meter that has been silent for this long gives up its place.
 	patience = 50 * time.Hour
 	// A watch goes over to a meter's other port or length, once that has come so often in a row.
@@ -61,6 +62,9 @@ type Watch struct {
 	watched map[uint64]*meter // by session
 	random  int               // how many of those look random
 	sweptAt time.Duration
+	// mayWatch has a bit for each watched session, and for the few that have been forgotten since it was made. It spares most readings the map.
+	mayWatch  *[filterBits / 64]uint64
+	forgotten int
 }
 
 type deviceType struct {
@@ -104,7 +108,7 @@ func (w *Watch) Observe(now time.Duration, r *Reading) {
 	if thinned && r.Session%thinning != 0 && len(t.meters) == 0 {
 		return
 	}
-	switch m := w.watched[r.Session]; {
+	switch m := w.meterOf(r.Session); {
 	case m != nil && m.of == t:
 		w.compare(now, m, r, thinned)
 	case m != nil:
@@ -113,8 +117,18 @@ func (w *Watch) Observe(now time.Duration, r *Reading) {
 	case t.screen(r.Payload):
 	case w.hasRoom(now):
 		w.watched[r.Session] = &meter{of: t, heardAt: now, last: slices.Clone(r.Payload), port: r.Port}
+		w.enter(r.Session)
 	}
 }
+
+func (w *Watch) meterOf(session uint64) *meter {
+	if w.mayWatch[session%filterBits/64]>>(session%64)&1 == 0 {
+		return nil
+	}
+	return w.watched[session]
+}
+
+func (w *Watch) enter(session uint64) { w.mayWatch[session%filterBits/64] |= 1 << (session % 64) }
 
 // Orderly reports whether a type with these counts of readings can be expected to show order, so that
 // a meter which shows none stands out. A third is enough, since one bad list can give many meters wrong keys.
@@ -130,7 +144,7 @@ func (w *Watch) typeNamed(name string) *deviceType {
 		return w.latest
 	}
 	if w.types == nil {
-		w.types, w.watched = map[string]*deviceType{}, map[uint64]*meter{}
+		w.types, w.watched, w.mayWatch = map[string]*deviceType{}, map[uint64]*meter{}, new([filterBits / 64]uint64)
 	}
 	w.latest = w.types[name]
 	if w.latest == nil && len(w.types) < mostTypes {
@@ -221,6 +235,12 @@ func (w *Watch) Forget(session uint64) {
 		return
 	}
 	delete(w.watched, session)
+	if w.forgotten++; w.forgotten == mostWatched {
+		*w.mayWatch, w.forgotten = [filterBits / 64]uint64{}, 0
+		for other := range w.watched {
+			w.enter(other)
+		}
+	}
 	if _, random := m.of.meters[session]; random {
 		delete(m.of.meters, session)
 		m.of.named = nil

@@ -169,3 +169,18 @@ func TestALargeFleetOfRandomPayloadsNeverLooksOrderly(t *testing.T) {
 		t.Errorf("the type looks like {%v}", looks)
 	}
 }
+
+func TestAWatchedMeterOutlastsThousandsThatAreForgotten(t *testing.T) {
+	var w Watch
+	observe := func(session uint64) {
+		w.Observe(0, &Reading{Session: session, Payload: []byte("no zeros here")})
+	}
+	observe(1)
+	for other := range uint64(2 * mostWatched) {
+		observe(2 + other)
+		w.Forget(2 + other)
+	}
+	if w.meterOf(1) == nil || w.mayWatch[1] != 0 {
+		t.Errorf("the meter is %v, and the filter still has %x of the others", w.meterOf(1), w.mayWatch[1])
+	}
+}
