@@ -28,6 +28,7 @@ type delivery struct {
 	stream               frame.KeyStream // that has decrypted payload
 	ahead                table.Prefetch
 	coming               stats.Lookahead
+	unnoted              []uint64 // addresses
 }
 
 // offer is a frame whose tag has held.

@@ -4,6 +4,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/shard/entry"
 	"fernmoor.example/reweave/internal/shard/record"
+	"fernmoor.example/reweave/internal/shard/stats"
 	"fernmoor.example/reweave/internal/shard/table"
 )
 
@@ -32,17 +33,37 @@ func (d *delivery) prefetch(ops []entry.Op) {
 	p.Read()
 
 	for i := range ops {
-		if op := &ops[i]; op.Code == entry.Resolve {
+		switch op := &ops[i]; op.Code {
+		case entry.Resolve:
 			if h := d.held.Get(op.Number); h != nil {
 				p.AddBytes(h.Report)
 			}
+		case entry.Judged:
+			d.prefetchUnnoted(op.Reports, op.Data[len(op.Reports):])
+		default:
 		}
 	}
 	d.coming.Second(d.accounts, p)
 	p.Read()
 
+	for _, addr := range d.unnoted {
+		p.AddRowsOf(d.sessions.Table(), addr)
+	}
+	d.unnoted = d.unnoted[:0]
 	d.coming.Third(d.accounts, p)
 	p.Read()
+}
+
+// prefetchUnnoted is for a copy whose session heardClean may have to find by its address.
+func (d *delivery) prefetchUnnoted(r record.Report, finding []byte) {
+	if reason, session, fcnt, rebuilt := record.Peek(finding); rebuilt || reason != api.Reason_REASON_UNSPECIFIED || !stats.NeedsSession(d.accounts, session, fcnt, r) {
+		return
+	}
+	if layout := r.Layout(d.format); layout != nil {
+		addr := uint64(layout.Addr(r.Frame()))
+		d.ahead.AddKey(d.sessions.Table(), addr)
+		d.unnoted = append(d.unnoted, addr)
+	}
 }
 
 func (d *delivery) prefetchCopy(finding []byte) {

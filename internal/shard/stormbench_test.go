@@ -31,7 +31,7 @@ type stormLog struct {
 	state  *State
 	clock  time.Duration
 	ids    uint64
-	later  []func() // the operations of the next entry
+	later  [80][]func() // the operations of the next entries, for 3 s
 	held   uint64
 
 	image   []byte // from before the entries
@@ -62,8 +62,8 @@ func (l *stormLog) commit() {
 		}
 		l.entries = append(l.entries, data)
 	}
-	ops := l.later
-	l.later = nil
+	ops := l.later[0]
+	l.later[copy(l.later[:], l.later[1:])] = nil
 	for _, op := range ops {
 		op()
 	}
@@ -118,7 +118,7 @@ func (l *stormLog) send(r table.Row, storm bool, fopts []byte) {
 		source, number := heard(true), l.held
 		l.writer.Hold(source, api.Reason_REASON_BAD_TAG)
 		l.held++
-		l.later = append(l.later, func() {
+		l.later[0] = append(l.later[0], func() {
 			l.writer.Recovered(proof, sent, source, nil, entry.Came{})
 			l.writer.Resolve(number, &mended)
 		})
@@ -129,7 +129,8 @@ func (l *stormLog) send(r table.Row, storm bool, fopts []byte) {
 		if damaged {
 			finding = &mended
 		}
-		l.later = append(l.later, func() { l.writer.Judged(report, finding) })
+		lag := max(0, l.random.IntN(3*len(l.later))-2*len(l.later)) // a third come from slow stations
+		l.later[lag] = append(l.later[lag], func() { l.writer.Judged(report, finding) })
 	}
 }
 

@@ -95,6 +95,15 @@ func (l *Lookahead) Second(as *Accounts, p *table.Prefetch) {
 	}
 }
 
+// NeedsSession reports whether a clean copy will likely have its session looked up, for want of a note. It is for the second round.
+func NeedsSession(as *Accounts, session uint64, fcnt uint32, clean record.Report) bool {
+	if !as.MayLackNote(session, fcnt, clean) {
+		return false
+	}
+	_, _, noted := as.rescues.newest(keyOf(session, fcnt))
+	return !noted
+}
+
 // Third adds the last round, and ends the batch.
 func (l *Lookahead) Third(as *Accounts, p *table.Prefetch) {
 	for _, r := range l.ledgers {

@@ -115,7 +115,8 @@ type cleanDeliveries []uint64
 
 func (c cleanDeliveries) cell(session uint64) *uint64 { return &c[session%cleanCells] }
 
-const cleanCells = 1 << 14
+// cleanCells lose one in five of a busy shard's readings before its last copy comes.
+const cleanCells = 1 << 16
 
 func cleanMark(session uint64, fcnt uint32) uint64 { return max(1, codec.Mix(session)+uint64(fcnt)) }
 

@@ -59,7 +59,8 @@ type changes struct {
 	last    change // plus one
 }
 
-const mostPending = 1024
+// mostPending give each line of a large shard's bits a few changes at a visit.
+const mostPending = 1 << 14
 
 func newChanges(rows int) changes { return changes{bits: make([]uint64, (2*rows+63)/64)} }
 
