@@ -14,7 +14,7 @@ git -C "$root" archive "$commit" | tar -x -C "$work/earlier"
 git -C "$root" ls-files -z --cached --others --exclude-standard | tar -c -C "$root" --null --ignore-failed-read -T - 2>/dev/null | tar -x -C "$work/this"
 sed "s,$shard,${shards[earlier]}," "$root/$shard/replay_test.go" >"$work/earlier/${shards[earlier]}/replay_test.go"
 # These tests hand a shard commands that a node sends only once the upgrade is final: version 3, conformant, and packed lists.
-seventh='ToVersion3AndBack|ACorrectedConformantReading|CheckpointsOfAnImport'
+seventh='ToVersion3AndBack|ACorrectedConformantReading|OnlyATagThatHolds|WithoutTheRightFleetKey|CheckpointsOfAnImport'
 
 for tree in earlier this; do
   cd "$work/$tree/${shards[$tree]}"
