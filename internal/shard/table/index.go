@@ -12,28 +12,34 @@ import (
 // reading visits, and taking a row out of a crowded index visits the rows of all the cells after it.
 func spareCells(rows int) int { return min(3*rows, 8192) }
 
-func cellsAtRest(rows int) int { return 64 + rows/4*7 + spareCells(rows) }
+// cellsAtRest leaves a Packed table, whose memory counts for more than its look-ups, room to grow by an eighth. Others may grow by two fifths.
+func cellsAtRest(t *Table) int {
+	if t.packed != nil {
+		return 64 + t.rows/5*7 + spareCells(t.rows)
+	}
+	return 64 + t.rows/4*7 + spareCells(t.rows)
+}
 
 // cellsToGrow gives an import a roomy index, or each row would be indexed again three times. ShrinkAnIndex takes that back.
 func cellsToGrow(t *Table) int {
 	const manyRows = 1 << 14
 	if t.rows >= manyRows && t.rows-t.calmRows > t.rows/4 {
-		return max(3*t.rows, cellsAtRest(t.rows))
+		return max(3*t.rows, cellsAtRest(t))
 	}
-	return cellsAtRest(t.rows)
+	return cellsAtRest(t)
 }
 
 // ShrinkAnIndex follows each table's ShrinkToFit. It sees to just one, since that reads every row.
 func (ts Tables) ShrinkAnIndex() {
 	for _, t := range ts {
-		if t.rows == t.calmRows && len(t.index) > cellsAtRest(t.rows) {
+		if t.rows == t.calmRows && len(t.index) > cellsAtRest(t) {
 			reindex(t)
 			return
 		}
 	}
 }
 
-func reindex(t *Table) { t.reindexInto(cellsAtRest(t.rows)) }
+func reindex(t *Table) { t.reindexInto(cellsAtRest(t)) }
 
 func (t *Table) reindexInto(size int) {
 	t.index, t.free = hugepage.Make[uint32](size), freeRows{}
