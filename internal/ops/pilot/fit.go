@@ -13,7 +13,7 @@ const radioCRC, near = 4, 3
 
 // fit makes a mask for a frame of another size. It adds or takes away whole
 // interleaver blocks at a place, so that damaged symbols keep their shape and damage
-// at either end stays there. Added blocks are clean, unless the damage recurs. What is left over, such as the radio's CRC, was never
+// at either end stays there. Added blocks are clean, unless the damage recurs or lasts to the end. What is left over, such as the radio's CRC, was never
 // seen: damage that reaches the end goes on into it.
 func (s scar) fit(dice *rand.Rand, size int, place float64) []byte {
 	nibbles := make([]byte, 0, 2*max(size, len(s.flip)))
@@ -24,17 +24,19 @@ func (s scar) fit(dice *rand.Rand, size int, place float64) []byte {
 	at := int(place * float64(len(nibbles)))
 	more := 2*size - radioCRC - len(nibbles)
 	added := (more + radioCRC) / block * block
+	from, to := burstAround(nibbles, at)
 	if more > 0 && added <= len(nibbles) && recurs(nibbles) {
 		at = int(place * float64(len(nibbles)-added))
 		nibbles = slices.Insert(nibbles, at, slices.Clone(nibbles[at:at+added])...)
+	} else if more > 0 && to == len(nibbles) && to-from >= added { // a collision lasts to the end of a longer frame too
+		at = min(at, to-added)
+		nibbles = slices.Insert(nibbles, at, slices.Clone(nibbles[at:at+added])...)
 	} else if more > 0 {
-		for at > 0 && damage.Flips(nibbles[max(at-near, 0):at]) && damage.Flips(nibbles[at:min(at+near, len(nibbles))]) {
-			at-- // a burst is not split
+		// A burst is not split. Always moving it later would spare the early bytes, where some profiles have their tags.
+		if from == 0 && to > 0 || to < len(nibbles) && to-at < at-from {
+			from = to
 		}
-		if at == 0 {
-			at = len(nibbles)
-		}
-		nibbles = slices.Insert(nibbles, at, make([]byte, added)...)
+		nibbles = slices.Insert(nibbles, from, make([]byte, added)...)
 	} else if more < 0 {
 		nibbles = shorten(nibbles, at, (block-1-more)/block*block)
 	}
@@ -54,6 +56,23 @@ func (s scar) fit(dice *rand.Rand, size int, place float64) []byte {
 		mask[size-2], mask[size-1] = byte(dice.UintN(256)), byte(dice.UintN(256))
 	}
 	return mask
+}
+
+// burstAround returns the nibbles of the burst that a place lies in, or else that place twice.
+func burstAround(nibbles []byte, at int) (from, to int) {
+	inside := func(i int) bool {
+		return damage.Flips(nibbles[max(i-near, 0):i]) && damage.Flips(nibbles[i:min(i+near, len(nibbles))])
+	}
+	for from, to = at, at; inside(from); {
+		from--
+	}
+	for inside(to) {
+		to++
+	}
+	if from < to && to > len(nibbles)-near {
+		to = len(nibbles)
+	}
+	return from, to
 }
 
 // recurs reports whether damage comes again and again, as from an interferer that lasts. Lone flipped bits do not count.

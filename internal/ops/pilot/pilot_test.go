@@ -122,7 +122,7 @@ func TestOnlyAConfirmedReadingSavesItsRetry(t *testing.T) {
 		s := &Sample{reception: &reception{readings: []*reading{r}}}
 		p := &part{reading: r, kind: new(kind), sent: r.transmissions(), weight: 1, replayed: true}
 		atOnce, byTheRetry := map[uint32]time.Duration{0: 0}, map[uint32]time.Duration{0: 6 * time.Second}
-		savings := s.tallyOf(p, []map[uint32]time.Duration{atOnce, byTheRetry, atOnce, atOnce, atOnce, atOnce}).figures(1, 0, 0).Savings
+		savings := s.tallyOf(p, []map[uint32]time.Duration{atOnce, byTheRetry, atOnce, atOnce, atOnce, atOnce, atOnce}).figures(1, 0, 0).Savings
 		if savings[0].Airtime.Value != want || savings[1].Airtime.Value != 1 {
 			t.Errorf("header %#x: %+v", header, savings)
 		}
@@ -150,6 +150,21 @@ func TestFitKeepsTheDamage(t *testing.T) {
 		if mask := s.fit(dice, seen+2, dice.Float64()); !bytes.HasPrefix(mask, s.flip) {
 			t.Fatalf("%x became %x, in a frame of its own length", s.flip, mask)
 		}
+	}
+}
+
+// Conformant's tag is in bytes 9 to 16, so a burst must be as likely there as anywhere.
+func TestALongerFrameMovesABurstNoLaterThanItsMiddleDoes(t *testing.T) {
+	dice, moved := rand.New(rand.NewPCG(1, 2)), 0
+	s := scar{flip: make([]byte, 53), sf: 8}
+	copy(s.flip[11:], bytes.Repeat([]byte{0xff}, 31))
+	for place := range 100 {
+		if s.fit(dice, 63, float64(place)/100)[11] == 0 {
+			moved++
+		}
+	}
+	if moved < 45 || moved > 55 {
+		t.Errorf("a burst in the middle moved %d times in 100", moved)
 	}
 }
 

@@ -47,7 +47,10 @@ func (p *part) readingBytes() int { return len(p.shown()) - plainOverhead - len(
 
 // goesPlain reports whether a profile would send it as it is sent today.
 func (p *part) goesPlain(profile frame.Profile) bool {
-	return profile.IsStandard() || p.kind == nil || len(p.fopts) > 0 && profile != frame.Full
+	if profile == frame.Conformant {
+		return p.kind == nil || len(p.shown())+frame.PayloadTagLen > frame.MaxSize
+	}
+	return profile == frame.Plain || p.kind == nil || len(p.fopts) > 0 && profile != frame.Full
 }
 
 // onAirSize is the length that its frame would have in a profile.
@@ -152,7 +155,7 @@ func (s *Sample) since(h heard) time.Duration {
 // replay returns when each meter's reading would have been delivered under an option. It leaves the parts as they are.
 // A profile's replay has none of the frames that it would send as plain.
 func (s *Sample) replay(parts []*part, under option, proceed func(done float64) bool) map[uint32]time.Duration {
-	chosen := func(p *part) bool { return p.replayed && p.goesPlain(under.profile) == under.profile.IsStandard() }
+	chosen := func(p *part) bool { return p.replayed && p.goesPlain(under.profile) == (under.profile == frame.Plain) }
 	log, byMeter := s.log(parts, under.profile, chosen), map[uint32]*part{}
 	for _, p := range parts {
 		if p.run != nil {

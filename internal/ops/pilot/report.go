@@ -14,7 +14,7 @@ import (
 )
 
 // Profiles are those that a report covers.
-var Profiles = []frame.Profile{frame.Lean, frame.Spread, frame.Strong, frame.Full}
+var Profiles = []frame.Profile{frame.Lean, frame.Spread, frame.Strong, frame.Full, frame.Conformant}
 
 // An option is a way in which the fleet might be run.
 type option struct {

@@ -68,7 +68,7 @@ func (s *Sample) tallyOf(p *part, deliveries []map[uint32]time.Duration) *tally 
 		t.airtime += today
 		for i, o := range options {
 			at, delivered := deliveries[i][p.meter]
-			if !o.profile.IsStandard() && p.goesPlain(o.profile) {
+			if o.profile != frame.Plain && p.goesPlain(o.profile) {
 				at, delivered = deliveries[stockOption][p.meter]
 			}
 			if !delivered || !p.confirmed() || cleanYet || at >= s.since(copies[0]) {
@@ -118,7 +118,7 @@ func (t *tally) figures(donors, hidden, collisions float64) Figures {
 		}
 		recovered, certain := share(p.recovered), p.recovered-p.recoveredUnknown
 		over := mostOver + mostOverByCollisions*collisions
-		if options[i].profile.IsStandard() {
+		if options[i].profile == frame.Plain {
 			over = mostOverIfPlain
 		}
 		recovered.Low, recovered.High = max(share(certain).Low/(1+hidden)-over, 0), min(share(certain+t.unknown).High+mostUnder, 1)
@@ -134,7 +134,7 @@ func (t *tally) figures(donors, hidden, collisions float64) Figures {
 		if saving.Recovered.RangeOnly = f.LostShare.RangeOnly; !saving.Recovered.RangeOnly {
 			saving.Readings = new(int(math.Round(recovered.Value * t.lost)))
 		}
-		if saving.Profile.IsStandard() {
+		if saving.Profile == frame.Plain {
 			f.Unmodified = append(f.Unmodified, saving)
 		} else {
 			f.Savings = append(f.Savings, saving)
