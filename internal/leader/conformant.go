@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/cluster/levels"
 	"fernmoor.example/reweave/internal/shard/entry"
 	"fernmoor.example/reweave/internal/shard/record"
 	"fernmoor.example/reweave/internal/verify"
@@ -29,7 +30,11 @@ func (t payloadTags) proofOfIntact(result verify.Result, r record.Report, layout
 // the fleet key or the meter's last tag has held, a key is at fault. The frame then waits, so that no reading gains 8 bytes.
 func (t payloadTags) addTo(p entry.Proof, layout *frame.Layout, data, reports []byte) entry.Proof {
 	m := t.shard.Sessions.At(p.Session)
-	if m.Profile() != frame.Conformant || !layout.IsStandard() {
+	if !layout.IsStandard() || t.FleetKey == nil && !sendsTags(m) {
+		return p
+	}
+	due := t.isDue(m, data)
+	if !sendsTags(m) && (!due || !t.shard.Level().Has(levels.ConformantFrames)) { // its firmware may have changed before its registration
 		return p
 	}
 	keys := m.Keys(p.Usual)
@@ -38,7 +43,6 @@ func (t payloadTags) addTo(p entry.Proof, layout *frame.Layout, data, reports []
 	}
 	var space [frame.MaxSize]byte
 	u, eui := layout.Decrypt(space[:0], data, &keys, p.FCnt), frame.EUI64(m.EUI())
-	due := t.shard.Sessions.Ways().ExpectsTag(m, u.Header.Port, len(u.Payload))
 	if t.FleetKey != nil {
 		if key := t.FleetKey.TagKey(eui); key.HasTag(&u) || due && t.FleetKey.HasAnyTag(eui, u.Header.Port, u.Payload) {
 			p.Usual = p.Usual.WithPayloadTag(record.TagHolds)
@@ -49,4 +53,21 @@ func (t payloadTags) addTo(p entry.Proof, layout *frame.Layout, data, reports []
 		p.Usual = p.Usual.WithPayloadTag(record.TagInDoubt)
 	}
 	return p
+}
+
+func sendsTags(m record.Session) bool { return m.Uses(frame.Conformant) }
+
+func (t payloadTags) isDue(m record.Session, data []byte) bool {
+	u, ok := frame.SplitPHYPayload(data, 0)
+	return ok && t.shard.Sessions.Ways().HasRoomForTag(m, u.Header.Port, len(u.Payload))
+}
+
+// mayHaveWaited reports whether a kept standard frame may be one whose tag an earlier leader had no key for.
+func (t payloadTags) mayHaveWaited(addr frame.DevAddr, data []byte) bool {
+	for r := range t.shard.Sessions.Find(addr) {
+		if m := t.shard.Sessions.At(r); t.FleetKey != nil && sendsTags(m) && t.isDue(m, data) {
+			return true
+		}
+	}
+	return false
 }

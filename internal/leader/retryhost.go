@@ -35,6 +35,10 @@ func (f forRetries) WithPayloadTag(p entry.Proof, layout *frame.Layout, data, re
 	return payloadTags{f.t}.addTo(p, layout, data, reports)
 }
 
+func (f forRetries) MayAwaitFleetKey(addr frame.DevAddr, data []byte) bool {
+	return payloadTags{f.t}.mayHaveWaited(addr, data)
+}
+
 func (f forRetries) Sources(p entry.Proof, layout *frame.Layout, rebuilt, searched []byte) []byte {
 	return f.t.sourcesUnder(p, layout, rebuilt, searched)
 }

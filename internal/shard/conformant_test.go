@@ -54,12 +54,26 @@ func TestALeaderWithoutTheRightFleetKeyLeavesTaggedReadingsWaiting(t *testing.T)
 		for fcnt, key := range []*frame.FleetKey{fleetKey, wrong, {Former: fleetKey}} {
 			r.fleetKey = key
 			r.elect()
-			r.offerPayload(m, uint32(fcnt), withTag(m, frame.UnknownFCtrl, payload(0, 0)))
-			r.run(10 * time.Second)
-			all := r.delivered()
-			if len(all) != []int{1, 1, 3}[fcnt] || slices.ContainsFunc(all, func(r *api.Reading) bool { return !bytes.Equal(r.Payload, payload(0, 0)) }) {
-				t.Fatalf("with %s for a key, after counter %d the readings are %v", name, fcnt, all)
+			if fcnt < 2 {
+				r.offerPayload(m, uint32(fcnt), withTag(m, frame.UnknownFCtrl, payload(0, 0)))
 			}
+			r.run(15 * time.Second)
+			all := r.delivered()
+			if len(all) != []int{1, 1, 2}[fcnt] || slices.ContainsFunc(all, func(r *api.Reading) bool { return !bytes.Equal(r.Payload, payload(0, 0)) }) {
+				t.Fatalf("with %s for a key, under leader %d the readings are %v", name, fcnt, all)
+			}
+		}
+	}
+}
+
+func TestATagIsTakenOffWhetherFirmwareOrRegistrationChangesFirst(t *testing.T) {
+	r, m := newConformantRig(t, fleetKey)
+	for fcnt, p := range []api.Profile{api.Profile_PROFILE_PLAIN, api.Profile_PROFILE_CONFORMANT, api.Profile_PROFILE_FULL, api.Profile_PROFILE_PLAIN} {
+		m.Profile = p
+		r.put(m)
+		r.offerPayload(m, uint32(fcnt), withTag(m, frame.UnknownFCtrl, payload(0, 0)))
+		if all := r.delivered(); len(all) != fcnt+1 || !bytes.Equal(all[fcnt].Payload, payload(0, 0)) {
+			t.Fatalf("registered as %v, it has the readings %v", p, all)
 		}
 	}
 }

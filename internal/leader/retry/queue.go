@@ -73,6 +73,8 @@ type Leader interface {
 	NoteMIC(entry.Proof, record.Report)
 	// WithPayloadTag adds to a frame's proof whether its payload begins with a conformant meter's tag.
 	WithPayloadTag(p entry.Proof, layout *frame.Layout, data, reports []byte) entry.Proof
+	// MayAwaitFleetKey reports whether an earlier leader may have kept a standard frame for want of the key that this one has.
+	MayAwaitFleetKey(addr frame.DevAddr, data []byte) bool
 	// Sources returns those of the searched reports that are copies of a rebuilt frame whose tag has held.
 	Sources(p entry.Proof, layout *frame.Layout, rebuilt, searched []byte) []byte
 }

@@ -40,7 +40,11 @@ func (s *savings) reviewFrames(r *Round) {
 	v := &s.review
 	v.running = r.failed || len(r.frames) == r.reviews
 	for _, f := range r.frames {
-		if v.from = f.offset + 1; s.layoutOf(f.report).HasOnlyMIC() || !s.shard.Sessions.AnyAt(f.addr) {
+		standard := s.layoutOf(f.report).HasOnlyMIC()
+		if standard && s.leader.MayAwaitFleetKey(f.addr, f.report.Frame()) {
+			s.markDue(f.addr, kept.Changed)
+		}
+		if v.from = f.offset + 1; standard || !s.shard.Sessions.AnyAt(f.addr) {
 			continue
 		}
 		if v.retries {

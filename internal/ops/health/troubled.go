@@ -33,7 +33,7 @@ var troubles = map[api.Reason]struct {
 	api.Reason_REASON_KEY_IN_DOUBT: {1, Problem{
 		What: "The keys of %s are in doubt, so the frames give no readings.",
 		Risk: AtRisk, Data: "Each intact frame waits for the right keys for up to 72 hours, and is then lost.",
-		Do: "Import those meters again, with the keys that they use. If only an AppSKey has changed, add --old-key-wrong, or --old-key-until and the time of that change.",
+		Do: "Import those meters again, with the keys that they use. If only an AppSKey has changed, add --old-key-wrong, or --old-key-until and the time of that change. Conformant meters also need the right --fleet-key on every node.",
 	}},
 	api.Reason_REASON_COUNTER_RESET: {1, Problem{
 		What: "The counters of %s have begun again under the same keys.",

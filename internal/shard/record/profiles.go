@@ -60,7 +60,7 @@ func (u Usual) In(p frame.Profile, form frame.Form) Usual {
 	return u
 }
 
-// PayloadTag is what a leader has found at the start of a standard frame's payload. It is 0 for a meter that is not conformant, as all are before level 7.
+// PayloadTag is what a leader has found at the start of a standard frame's payload. It is always 0 before level 7.
 type PayloadTag uint8
 
 // A payload with neither of these has no tag.

@@ -44,10 +44,10 @@ func (s Ways) HeaderFor(m record.Session, readingLen int) (record.Usual, bool) {
 	return record.Usual{}, false
 }
 
-// ExpectsTag reports whether a payload should begin with the conformant profile's tag: it has a registered port, and is a tag longer than that format's reading.
-func (s Ways) ExpectsTag(m record.Session, port uint8, payloadLen int) bool {
+// HasRoomForTag reports whether a payload has a registered port, and is a conformant tag longer than that format's reading.
+func (s Ways) HasRoomForTag(m record.Session, port uint8, payloadLen int) bool {
 	usual, ok := s.HeaderFor(m, payloadLen-frame.PayloadTagLen)
-	return ok && m.Profile() == frame.Conformant && usual.Header().Port == port
+	return ok && usual.Header().Port == port
 }
 
 // Append appends the ways in which a session may have sent a frame of some layout, likeliest first.
