@@ -269,6 +269,7 @@ func (g *Group) turn(letters []letter, jobs []func()) {
 	g.core.Bequeath(NodeID(g.heir.Load()))
 	g.core.Shed(g.host.shedding.Load())
 	g.core.Relieve(g.host.relieved.Load())
+	g.core.SetPrompt(g.host.prompt.Load())
 	g.core.Durable(consensus.Position(g.host.log.Durable()))
 	for i := range letters {
 		g.core.Full(g.host.fullSince.Load() != 0)

@@ -113,6 +113,7 @@ type Host struct {
 	groups   atomic.Pointer[groupSet]
 	shedding atomic.Bool
 	relieved atomic.Bool
+	prompt   atomic.Bool
 	starved  atomic.Pointer[[]NodeID]
 	// relievedAt is the time of the last call of Relieve, and relievedAfter how long after the one before that came.
 	relievedAt, relievedAfter atomic.Int64
@@ -344,6 +345,9 @@ func (h *Host) Relieve(on bool, starved []NodeID) {
 		h.relievedAfter.Store(now - last)
 	}
 }
+
+// SetPrompt is consensus.Core.SetPrompt for every group.
+func (h *Host) SetPrompt(on bool) { h.prompt.Store(on) }
 
 // starving does not wait for the node's verdict, which a starved node takes seconds to reach.
 func (h *Host) starving() bool {

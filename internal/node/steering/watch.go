@@ -139,6 +139,7 @@ func (w *Watcher) tick(ctx context.Context) {
 		w.Router.AbandonReports()
 	}
 	w.Replicas.Host().Shed(a.Shed)
+	w.Replicas.Host().SetPrompt(a.Wait.Longest() < timing.Late)
 	w.followReliefs(a, o.Weighed)
 	w.Metrics.SetFsync(max(o.Disk.Fsync, o.Disk.Unsynced-timing.DiskLagging)) // a sync that hangs never enters the mean
 

@@ -181,6 +181,7 @@ type Core struct {
 	heir      NodeID
 	shedding  bool
 	relieved  bool
+	prompt    bool
 
 	receiving  bool   // a snapshot is replacing the machine, so nothing may be applied
 	halted     bool   // for good
@@ -418,6 +419,9 @@ func (c *Core) Shed(on bool) {
 
 // Relieve says whether this replica's node is slow, and leaves a part of its work to the others.
 func (c *Core) Relieve(on bool) { c.relieved = on }
+
+// SetPrompt says that the node waits little for its cores, its disk and its links. A handover is then quick, though some commits are not.
+func (c *Core) SetPrompt(on bool) { c.prompt = on }
 
 // Halt makes the core ignore everything from now on.
 func (c *Core) Halt() {

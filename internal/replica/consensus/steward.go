@@ -17,7 +17,7 @@ type steward struct {
 func (s *steward) settled() bool {
 	c := s.core
 	led := c.now - c.ledSince
-	return led >= settleSlowlyFor || led >= settleFor && c.now-c.sluggishAt >= settleFor
+	return led >= settleSlowlyFor || led >= settleFor && (c.prompt || c.now-c.sluggishAt >= settleFor)
 }
 
 // betterLeader returns the voter that should lead in place of this one, if any.
