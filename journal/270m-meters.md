@@ -45,7 +45,7 @@ What the idle cores waited for was not traced. The load machines end together be
 
 - **The rebuild took 83 s in the storm,** with no refusal at the load machine that was watched.
 - **A machine that was slow by itself lost ten of its 13 replicas** while the cluster filled, and had not got them back 12 minutes later.
-- **The node on two cores kept its leaders for 12 s,** then gave up all of them and half of its replicas. It took its leaders back by steps, and was through at 282 s. The watched machine's refusals all came in the last 35 s, so taking them back is the first suspect.
+- **The node on two cores kept its leaders for 12 s,** then gave up all of them and half of its replicas. It took its leaders back by steps, and was through at 282 s. The watched machine's refusals all came in the last 35 s, so taking them back was the first suspect. [The cause was another node](room.md).
 - **Second passes:** 50 were owed when the storm ended, and 13 a minute later. Some were still owed two minutes later, so that target is missed at this size.
 - **A node logged 68 MB.** Nearly all of it is the audit log of reads, since each load machine opens a stream in each shard every 2 s to see where the feeds end, and each line lists 64 stations.
 

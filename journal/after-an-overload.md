@@ -14,6 +14,23 @@ A session with 16 gaps now has them listed in order, and a question takes 80 ns.
 
 They still doubled the nodes' CPU in that run. What was left lay in the search: choosing among counters, and comparing each frame with the 64 copies held at its address.
 
+### Five meters at 60% of the capacity
+
+The case `flood` of `benchmarks/run.sh cliffs` has them send as much among a storm, for 28 s, to three nodes of one core. That brought the cluster down again, for two more reasons.
+
+- **Their frames overtake each other, and that taught the whole shard a drift.** Every meter's frames were then looked for up to 2,048 counters back. An address with 256 such readings in about 10 s, all freshly heard, now teaches none. The search went from 16% of the CPU to 9%.
+- **Once refused, their frames came back thousands of counters late, and were kept.** Retrying those took half of all CPU, and went on for 100 s after the load. A frame whose guesses had all been tried counted as one trial, though hundreds were listed and sorted again. That is counted now, and a node that is short of CPU retries at a quarter of the rate.
+
+| one run each | offered, reports a second | acknowledged in the last 10 s | receipts' p99 at worst |
+|---|---|---|---|
+| Before | 133,000 | 84,000 | 7.2 s |
+| The retries alone, on a slower machine, where it had been 62,000 of 72,000 | 74,000 | 64,000 | 7.5 s |
+| Both | 142,000 | 129,000 | 6.5 s |
+
+**The cluster no longer collapses, but the aim is missed.** The node that leads their shards stays full, and refuses other meters' reports too. The audit also lacked 22,504 clean readings. Its examples were all of the five, with the verdict `bad_tag` after a refusal had made them late.
+Their reports still cost about a quarter of the CPU on top: comparing each frame with the copies held at its address (5%), walking the address's recent frames (4%), picking among counters (7%), retries (4%) and refits (4%).
+A refusal by address would end that, but a station can hold back only a whole shard or a lot, so it needs a new kind of receipt.
+
 ## Why throughput fell after an overload
 
 **Problem.** After six times the capacity, the cluster took 56% of what it had taken during the overload. Three nodes of 0.4 cores repeated that at 64 to 69%, with 130,000 reports a second for 12 s.

@@ -57,6 +57,8 @@ The cluster then took 70% of what it had taken in the overload. With background 
 
 ## What is left
 
+[A measure of room](room.md) has since dealt with the first four of these.
+
 - Twelve nodes of 0.3 cores, on six cores with their load, showed nothing clear. From 10 s after the fault, p99 reached 2.1 s with a node killed and 1.7 s with it at 50%, and it was up to 0.8 s before the fault. A quota cannot be small enough for 25% or 10% of such a node.
 - Six nodes of half a core took 81,000 reports a second with one at half speed, between runs of 208,000 and 108,000 without. The machine's drift hides the answer, and the aim of 85% is not shown.
 - The clock does not see a neighbour that takes a core's caches, its memory bandwidth or its sibling thread. Such a node keeps its work unless its beacons stop. A probe that saw those would also differ between sound virtual machines. CPU time for each applied byte, beside the peers', is the next thing to try.

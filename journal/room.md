@@ -38,3 +38,68 @@ To test it on real nodes, one of three ran a build without optimisation: the cas
 | A tenth is enough beside peers that wait under 50 ms (on another machine, which was slower) | 98.8 | 0 | 0.78 s |
 
 In the second row the node stayed full with its last leader, beside peers that used 0.8 of their cores. Batches grow with the load, so those peers had far more than a fifth to give.
+
+## Stations even out small differences
+
+On 16 machines the nodes' idle time ran from 0.1 to 1.3 cores, round a mean of 0.6. Giving up all stations and searches frees about 0.8 of a core, which would only have filled the next nodes. Stations move singly, with no gap in their reports, and are about a fifth of a node's work.
+So a full node that is a tenth busier than the mean of the others moves that part of its stations in each second, whether or not it is late. It then says so until it is no longer full, and its peers leave it out when they even out their numbers.
+
+At first the peers left out any node that was as full as themselves. But on a shared machine all are, and one that had restarted would have got no stations.
+
+| one run each, with a third of the nodes 18% slower | without: the middle and the worst 2 s, p99 in ms | with |
+|---|---|---|
+| Three nodes of one core, 162,000 reports a second | 350 and 700, and one gave up its stations and searches | 340 and 580 |
+| Six of half a core, 150,000 reports a second | 670 and 1,020 | 450 and 1,310, with 687 refusals |
+
+**Those runs are too noisy to show a gain.** It rests on a model of the 16 machines in the package's tests, where no node needs over 94% of its cores after 15 s, and the moving ends. Leaders still go by count, and not to the nodes with the most room.
+
+## Replicas
+
+On the 24 machines, node 3 had about 0.7 of its peers' speed for two minutes of the import. It lost half of its replicas for leading only half of its share, and half again a minute later, though it waited only 8 ms by then: its speed was still held against a whole share.
+A quarter was due back after ten quiet minutes, and every change of the topology began those afresh. Node 12's replicas moved in the storm though it followed them well, and one of those copies is what node 4 was sending.
+
+Replicas now leave only a node that has led nothing for `--dead-after`. It keeps what its speed can carry, and loses a quarter at least. Its leaders are then judged by its speed over its share.
+It gets a quarter back for each `--dead-after` without trouble, as far as its speed allows. That wait doubles with each relapse, up to 17 hours, which bounds the copying for a node whose speed hides the cause.
+
+## A starved leader's groups
+
+`TestFollowersTakeOverFromAStarvedLeader` failed 4 of 200 seeds. The earlier guess was that a silent node is never found late. That costs about half a second in some seeds, and is as it was. The logs showed two other causes.
+
+| change | seeds that fail |
+|---|---|
+| None | 4 of 200 |
+| The follower that missed the leader first won all its groups, since the other answered its early pre-votes. The heir now campaigns first, if their logs are alike | 1 of 400, and 3 of 400 at a later commit |
+| A leader whose commits take 150 ms waited up to 6.2 s to pass a group on. That is meant for slow disks and links, so it no longer holds on a node whose own waits are short | None of 600 |
+
+## The targets
+
+These are single runs of `benchmarks/run.sh cliffs`. Those of three nodes were on a busy machine, before this change. The others were on an idle virtual machine of 32 cores, before stations went by room. No report was given up, and every audit was clean.
+
+| at 60% of the capacity | the node | recovered, % | p99 from 10 s after the fault, ms | at any time |
+|---|---|---|---|---|
+| 3 nodes, 136,000 reports a second | is killed | 98.52 | 755 | 755 |
+| | has 50% | 98.51 | 454 | 1,254 |
+| | has 25% | 98.54 | 767 | 1,324 |
+| | has 10% | 98.59 | 764 | 5,119 |
+| 12 nodes, 263,000 reports a second | is killed | 98.66 | 228 | 391 |
+| | has 50% | 98.67 | 281 | 1,030 |
+| | has 25% | 98.66 | 307 | 1,267 |
+| | has 10% | 98.68 | 214 | 1,139 |
+
+The twelve's capacity of 438,000 was partly the player's, since they used only 0.7 to 0.9 of their cores at it. So their load was somewhat under 60%. The earlier 1.7 s had been of twelve nodes and their load on six cores.
+
+- **One of six at half speed** took 288,000 reports a second, between runs of 282,000 and 319,000: 96%. The limit is 92%, so that is good to a few points at best. A run beside another benchmark gave 258,000 between 193,000 and 289,000.
+- **The stuck backlog** had cleared 4 s after the load, and 0.6% were stored again.
+- **After a restart of all nodes under 18,000 stations,** every shard delivered 1.4 s after the last start, and all stations were connected after 1.8 s.
+- **Five flooding meters** [still do harm](after-an-overload.md#five-meters-at-60-of-the-capacity).
+
+## Two policies, again
+
+Six nodes of half a core took 83,000 reports a second for 150 s, while up to two ran at 40 or 60% for about a minute each. That is `go run ./experiments/pace -rate 28000 -duration 150s`, with two seeds, and the four runs side by side. None gave up a report.
+
+| policy | recovered, % | refusals | seconds with p99 over 1 s | changes of leader |
+|---|---|---|---|---|
+| Steps | 98.58, 98.63 | 10,741, 16,119 | 26, 16 | 51, 43 |
+| All or nothing | 98.57, 98.60 | 17,018, 12,883 | 28, 24 | 58, 56 |
+
+Steps are a little better in both seeds, but for the refusals of one, and were kept.

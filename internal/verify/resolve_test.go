@@ -179,3 +179,22 @@ func TestALookThatStarvesDoesNotLiveOnItsIncome(t *testing.T) {
 		}
 	}
 }
+
+// Each pass lists a stranger's guesses again, though it tries none of them twice.
+func TestListingTheGuessesThatWereTriedCountsAsWork(t *testing.T) {
+	l, m := format.Layout(frame.Lean), meter(frame.Lean, 1, 1000)
+	var hints []verify.Hint
+	for i := range uint32(400) {
+		hints = append(hints, verify.Hint{Match: verify.Match{Meter: m.ID, FCnt: 1000 + i<<l.CounterBits()}})
+	}
+	frames := []verify.Frame{{Layout: l, Data: send(meter(frame.Lean, 2, 0), 1000), Meters: []verify.Meter{m}}}
+	resolver, passes := verify.NewBudget(0, perSecond).NewResolver(frames, hints), 0
+	for result, trials := resolver.Step(0, 1); result == nil && passes < 3; result, trials = resolver.Step(0, 1) {
+		if passes++; trials < len(hints)/10 {
+			t.Errorf("pass %d counts as %d trials", passes, trials)
+		}
+	}
+	if passes < 3 {
+		t.Errorf("there were %d passes", passes)
+	}
+}

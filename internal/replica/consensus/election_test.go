@@ -64,3 +64,14 @@ func TestRivalsNeverGiveWayInARing(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderWithSlowCommitsWaitsLongerToHandOverUnlessItsNodeIsPrompt(t *testing.T) {
+	c := &Core{now: second}
+	c.attachParts()
+	c.sluggishAt = c.now
+	for _, prompt := range []bool{false, true} {
+		if c.SetPrompt(prompt); c.steward.settled() != prompt {
+			t.Errorf("on a node that is prompt: %t, it has settled: %t", prompt, !prompt)
+		}
+	}
+}

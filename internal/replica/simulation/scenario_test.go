@@ -301,3 +301,21 @@ func TestForceStartsAgainWhenEveryDiskIsEmpty(t *testing.T) {
 		})
 	})
 }
+
+func TestTheHeirWinsThoughAnotherMissesTheLeaderFirst(t *testing.T) {
+	scenario(t, func(w *world) {
+		w.quieten()
+		leader, heir, other := w.cast()
+		w.heir = heir.id
+		w.place(leader.id, w.members...)
+		w.wait(time.Second)
+		w.cut[leader.id][other.id] = true
+		w.wait(250 * ms)
+		leader.crash()
+		w.await("a new leader", 2*time.Second, func() bool { return w.leader() != nil })
+		if w.leader() != heir {
+			w.fail("node %d leads, and not the heir %d", w.leader().id, heir.id)
+		}
+		w.offering = true
+	})
+}
