@@ -29,7 +29,7 @@ The case `flood` of `benchmarks/run.sh cliffs` has them send as much among a sto
 
 **The cluster no longer collapses, but the aim is missed.** The node that leads their shards stays full, and refuses other meters' reports too. The audit also lacked 22,504 clean readings. Its examples were all of the five, with the verdict `bad_tag` after a refusal had made them late.
 Their reports still cost about a quarter of the CPU on top: comparing each frame with the copies held at its address (5%), walking the address's recent frames (4%), picking among counters (7%), retries (4%) and refits (4%).
-A refusal by address would end that, but a station can hold back only a whole shard or a lot, so it needs a new kind of receipt.
+Giving their damaged copies a verdict at once would spare most of that, but promise 4 has each wait 4 s. Refusing them by address is untried: their frames would come back later still, and be kept.
 
 ## Why throughput fell after an overload
 
