@@ -67,6 +67,8 @@ type Assessment struct {
 	Cores  Cores
 	// Speed is its cores times their clock, for its peers to compare with theirs. It is 0 if that is unknown. Room is what it leaves unused.
 	Speed, Room float64
+	// Busy says that it uses most of its Supply, which must then be fresh. An old one would show room wherever its use has just fallen.
+	Busy bool
 	// LeastRoundTrip is the network's own, with no wait in any queue.
 	LeastRoundTrip time.Duration
 	Peers          map[uint32]Peer
@@ -111,7 +113,7 @@ func (j *Judge) Assess(o *Observations, now time.Duration) *Assessment {
 	j.pace.judge(o, wait, j.meter.mean, j.cores.standing(o), j.started)
 
 	a := &Assessment{Started: j.started, Peers: j.peers, Lost: lostPeers(o, j.peers), Wait: j.meter.mean, Relief: j.pace.Relief, LeastRoundTrip: slices.Min(j.meter.trips[:])}
-	a.Cores, a.Speed, a.Room = cores, j.cores.speed, j.cores.room()
+	a.Cores, a.Speed, a.Room, a.Busy = cores, j.cores.speed, j.cores.room(), !j.cores.idle()
 	a.Door, a.Mustering = j.door.judge(o, passed), j.muster.judge(o, passed)
 	if a.Mustering {
 		a.Door = Shut

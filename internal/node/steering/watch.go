@@ -202,7 +202,7 @@ func (w *Watcher) observe(top *api.Topology, held time.Duration) *fitness.Observ
 		o.CPU = w.CPUTime()
 	}
 	if w.Supply != nil {
-		o.Supply = w.Supply(o.Pressed())
+		o.Supply = w.Supply(o.Pressed() || w.Assessment().Busy)
 	}
 	for _, group := range live {
 		if !w.Router.Reachable(group) {
