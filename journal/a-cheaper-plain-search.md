@@ -27,7 +27,7 @@ The gain at the highest prices suggests that the glance is a little bolder. Of t
 
 Two further ideas failed.
 
-- **Giving up when the glance shows no likely frame.** A coarse beam drops the many light paths of a hopeless burst, so what is left looks likely. Such frames were under a tenth of the remaining time.
+- **Giving up when the glance shows no likely frame.** A coarse beam drops the many light paths of a hopeless burst, so what is left looks likely. Those that it did show were an eighth of the remaining time under `day`, and none in three other cases.
 - **Leaving out a walk that will probably run out of steps.** It saved about 7%, and lost 0.4 points of readings with a leak.
 
 ## A price on plain searches
@@ -43,5 +43,5 @@ The blind search for two runs or three symbols had an elimination of its own, wi
 
 ## What stands in the way
 
-Three quarters of the trellis's time is now the frames that the glance leaves, of which a third are recovered. Nothing cheap tells those from the rest.
-With random payloads, a lone copy's Full search takes 280 µs and succeeds one time in ten, which is 2.8 points of recovery. Its 20 to 70 candidates take another 7% of the node at the leaders.
+Under `bytes`, about half of the trellis's time is now the fifth of the frames that the glance leaves, of which a third reach a chance of 99%. Nothing cheap tells those from the rest.
+With random payloads, a lone copy's Full search takes 250 µs and succeeds one time in ten, which is 2.4 points of recovery. Its 20 to 70 candidates take another 7% of the node at the leaders.
