@@ -23,6 +23,7 @@ type anchor struct {
 	// steps has the bursts in the window that no equation notices. Adding any of
 	// them to a solution gives another. See withStep.
 	steps []step
+	ends  stepEnds // of those
 	// chunks[k] is the shortest window that touches chunk k, or never.
 	chunks [frame.MaxChunks]uint8
 	starts frame.Marks // the chunks that the positions before next lie in
@@ -61,6 +62,7 @@ func newAnchor(c *code, ln *line, from, next int, table []vec, stride int) ancho
 			a.starts |= 1 << k
 		}
 	}
+	a.ends.index(a.steps)
 	beyond := a.size
 	for i := range c.equations {
 		image, nibble := unit(beyond), table[i/4*16*stride:]

@@ -40,6 +40,19 @@ func withStep(steps []step, s step) []step {
 	return steps
 }
 
+// stepEnds finds the steps of a list in the order in which they end.
+type stepEnds struct {
+	lasts  vec        // the set of their last positions
+	stepAt [128]uint8 // which one ends at each of those
+}
+
+func (e *stepEnds) index(steps []step) {
+	e.lasts = vec{}
+	for i, s := range steps {
+		e.lasts, e.stepAt[s.end-1] = e.lasts.Xor(unit(int(s.end-1))), uint8(i)
+	}
+}
+
 // burstSearch lists the single bursts on one line.
 type burstSearch struct {
 	*search
@@ -51,6 +64,7 @@ type burstSearch struct {
 
 	steps     []step
 	nearSteps [maxSteps]step
+	ends      stepEnds // of steps
 	gainTable [256]float32
 }
 
@@ -172,6 +186,12 @@ func (b *burstSearch) solve(a *anchor, limit int) (flips vec, steps []step, ok b
 func (b *burstSearch) list(a *anchor, x step, steps []step) (step, bool) {
 	cell := a.next - a.from
 	b.work += 10 + 5*cell
+	all, ends := steps, &a.ends
+	if len(b.unknownPrefix) > 0 {
+		ends = &b.ends
+		ends.index(steps)
+	}
+	lasts := ends.lasts
 	for last := false; !last; {
 		first, start := x, lowest(x.flips)
 		last = len(steps) == 0 || int(steps[0].start) > start
@@ -183,36 +203,33 @@ func (b *burstSearch) list(a *anchor, x step, steps []step) (step, bool) {
 			} else {
 				x = x.xor(steps[0])
 			}
-			steps = steps[1:]
+			lasts, steps = lasts.Xor(unit(int(steps[0].end-1))), steps[1:]
 		}
 		if start >= cell {
 			x.flips = vec{Lo: x.flips.Lo>>cell | x.flips.Hi<<(64-cell), Hi: x.flips.Hi >> cell}
 			return x, true
 		}
 		if limit := b.limitAt(a, start); length(first.flips) <= limit {
-			b.listFrom(a, start, first, steps, limit)
+			b.listFrom(a, start, first, all, ends, lasts, limit)
 		}
 	}
 	return x, false
 }
 
-// listFrom offers x, and those of its sums with steps that are within limit. It
+// listFrom offers x, and those of its sums with the steps that end at one of lasts, within limit. It
 // takes them by their last step to end, which fixes their length and so their odds.
-func (b *burstSearch) listFrom(a *anchor, start int, x step, steps []step, limit int) {
-	within := b.nearSteps[:0]
-	for _, s := range steps {
-		if int(s.end) <= limit && len(within) < maxSteps {
-			within = append(within, s)
-			for i := len(within) - 1; i > 0 && within[i-1].end > s.end; i-- {
-				within[i-1], within[i] = s, within[i-1]
-			}
-		}
-	}
+func (b *burstSearch) listFrom(a *anchor, start int, x step, steps []step, ends *stepEnds, lasts vec, limit int) {
 	b.work += 10
-	end := length(x.flips)
+	end, within := length(x.flips), b.nearSteps[:0]
 	b.listSums(a, start, end, x, nil)
-	for i := 0; i < len(within) && !b.done(); i++ {
-		b.listSums(a, start, max(end, int(within[i].end)), x.xor(within[i]), within[:i])
+	for len(within) < maxSteps && !b.done() {
+		last := lowest(lasts)
+		if last >= min(limit, len(ends.stepAt)) {
+			return
+		}
+		s := steps[ends.stepAt[last]]
+		b.listSums(a, start, max(end, last+1), x.xor(s), within)
+		lasts, within = lasts.Xor(unit(last)), append(within, s)
 	}
 }
 
