@@ -21,7 +21,7 @@ import (
 const (
 	provingBits = 52
 	// An attempt stakes leastStakes while further copies may come. Afterwards it stakes a part of the purse.
-	leastStakes, openingStakes, mostStakes, pursePart = 2, 128, 4096, 16
+	leastStakes, openingStakes, mostStakes, pursePart = 2, 512, 4096, 4
 	// purseShare is the purse's part of the searches' income. Each doubling recovers a fifth of a point more,
 	// and leaves less of the surplus that a large fleet's clean frames need.
 	purseShare = 0.4
