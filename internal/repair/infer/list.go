@@ -62,6 +62,9 @@ func (s *Searcher) List(copies []repair.Copy, m *Match, header []byte, effort re
 
 // ListEarly is List for a full frame of version 3, whose sender has been Found. It returns nil if the copies seem to have lost too much of the tag.
 func (s *Searcher) ListEarly(copies []repair.Copy, m *Match) *Listing {
+	if _, usual := frame.FormOf(m.Layout.Size(), m.Layout.ReadingLen()); !usual { // its header is spelt out, and cannot be listed
+		return nil
+	}
 	l := &s.lister
 	l.reset(l.codes.of(m.Layout))
 	m.Model.Predict(&l.prediction, m.Trace, m.FCnt)

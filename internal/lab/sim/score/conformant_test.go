@@ -29,3 +29,21 @@ func TestConformantFramesSurviveCollisionsOnStockGateways(t *testing.T) {
 		}
 	}
 }
+
+// Its frames with FOpts have every size up to 7 bytes over the usual one.
+func TestVersion3SurvivesCollisionsWithAndWithoutFOpts(t *testing.T) {
+	t.Parallel()
+	fleet := fleetOf(frame.Full)
+	fleet.Version = frame.EarlyVersion
+	s, _ := sim.NewScenario("storm", fleet.Layout().OnAirSize())
+	readings, _ := sim.OpenSource("water", frame.DefaultReadingLen)
+	s.Seed, s.Profile, s.Model, s.Rate, s.Duration, s.FOpts = fleet.Seed, fleet.Profile, "day/fit", 1000, 2*time.Second, 0.5
+	s.Population = sim.Population{Sources: []sim.Source{readings}, Earlier: sim.DefaultEarlier}
+	g, err := sim.NewGenerator(s)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r := Log(fleet, slices.Collect(g.All())); r.Wrong != 0 || r.CleanMissed != 0 || share(r.Recovered, r.NoCleanCopy) < 0.75 {
+		t.Errorf("%+v", r)
+	}
+}
