@@ -26,7 +26,7 @@ func (t payloadTags) proofOfIntact(result verify.Result, r record.Report, layout
 // addTo adds to the proof of a standard frame whether its payload begins with a tag. Replicas have no
 // fleet key, and a registration may be wrong, so only this takes a tag off a reading.
 //
-// A payload whose tag does not hold is delivered whole. But if a tag is due there, and this node lacks
+// A payload whose tag does not hold is delivered whole. But if only a tag explains its length, and this node lacks
 // the fleet key or the meter's last tag has held, a key is at fault. The frame then waits, so that no reading gains 8 bytes.
 func (t payloadTags) addTo(p entry.Proof, layout *frame.Layout, data, reports []byte) entry.Proof {
 	m := t.shard.Sessions.At(p.Session)
@@ -48,6 +48,9 @@ func (t payloadTags) addTo(p entry.Proof, layout *frame.Layout, data, reports []
 			p.Usual = p.Usual.WithPayloadTag(record.TagHolds)
 			return p
 		}
+	}
+	if whole, registered := t.shard.Sessions.Ways().HeaderFor(m, len(u.Payload)); registered && whole.Header().Port == u.Header.Port {
+		return p
 	}
 	if heard, _ := m.HeardIn(); due && (t.FleetKey == nil || heard == frame.Conformant) {
 		p.Usual = p.Usual.WithPayloadTag(record.TagInDoubt)

@@ -78,6 +78,19 @@ func TestATagIsTakenOffWhetherFirmwareOrRegistrationChangesFirst(t *testing.T) {
 	}
 }
 
+func TestAnUntaggedReadingOfARegisteredLengthNeverWaits(t *testing.T) {
+	r, m := newConformantRig(t, fleetKey)
+	r.put(m)
+	r.offerPayload(m, 0, withTag(m, frame.UnknownFCtrl, payload(0, 0)))
+	long := make([]byte, frame.DefaultReadingLen+frame.PayloadTagLen)
+	m.Profile, m.OtherFormats = api.Profile_PROFILE_PLAIN, []*api.UplinkFormat{{ReadingBytes: uint32(len(long)), Fport: m.Fport}}
+	r.put(m)
+	r.offerPayload(m, 1, long)
+	if all := r.delivered(); len(all) != 2 || !bytes.Equal(all[1].Payload, long) {
+		t.Errorf("it has the readings %v", all)
+	}
+}
+
 // A line for `meters correct` need have neither the profile nor the payload.
 func TestACorrectedConformantReadingLeavesOutItsTag(t *testing.T) {
 	r, m := newConformantRig(t, fleetKey)
