@@ -81,7 +81,7 @@ func (p *verdictColumns) add(stored []byte) bool {
 		p.repeats.add(repeat, like)
 		t.repeat = repeat
 	}
-	p.forms.Add(uint64(reason)|uint64(source)<<8|uint64(len(sent))<<16|uint64(len(rebuilt))<<24|uint64(len(repeat))<<32|uint64(profile)<<40)
+	p.forms.Add(uint64(reason) | uint64(source)<<8 | uint64(len(sent))<<16 | uint64(len(rebuilt))<<24 | uint64(len(repeat))<<32 | uint64(profile)<<40)
 	return true
 }
 

@@ -10,7 +10,7 @@
 // through the period the leaders propose again. That takes in a straggler's reports, and
 // the frames that the search has rebuilt from this pulse's damaged copies, for which it waits a little.
 // That turn costs nearly half of all the syncs, writes to peers and wakings. So while a busy node's search rebuilds
-// few readings, they wait for the next pulse, and only clients' requests get the turn.
+// few readings, they wait for the next pulse, and only clients' requests get the turn. See journal/what-a-pulse-costs.md.
 //
 // Pulses begin on multiples of the period by one node's clock, which the others follow.
 package pulse
@@ -63,8 +63,11 @@ type Config struct {
 // Turn says which leaders propose.
 type Turn bool
 
-// Those that have any work, or only those for which a client waits.
-const ForAll, ForClients Turn = true, false
+// It is for those that have any work, or only for those that a client waits for.
+const (
+	ForAll     Turn = true
+	ForClients Turn = false
+)
 
 // Pulse is one node's.
 type Pulse struct {
