@@ -24,6 +24,8 @@ import (
 	"fernmoor.example/reweave/internal/lab/long"
 )
 
+func atLevel7(golden string) bool { return slices.Index(versions, golden) >= 8 }
+
 // From v9 on, seventh-cluster.zip has one shard with what each rule of level 7 stores: that of round 0
 // in checkpoints, and that of round 1 only in the log. What leave does is as frozen as it is.
 type storedRule struct {
@@ -66,7 +68,7 @@ func TestEveryRuleOfLevelSevenHasItsGoldenData(t *testing.T) {
 
 func TestWhatLevelSevenStoresIsStillThere(t *testing.T) {
 	inEachVersion(t, func(t *testing.T, golden string) {
-		if slices.Index(versions, golden) < 8 {
+		if !atLevel7(golden) {
 			t.Skip("that release had no level 7")
 		}
 		t.Parallel()

@@ -151,7 +151,11 @@ func TestTheStoredSnapshotsAreInstalledUnlessTheyAreOlder(t *testing.T) {
 			conn, err := net.Dial("tcp", s.Node(1).Address)
 			return err == nil && conn.Close() == nil
 		})
-		sender := s.replaceNode3("reweave-peer/6")
+		protocol := "reweave-peer/6"
+		if atLevel7(golden) {
+			protocol = "reweave-peer/7"
+		}
+		sender := s.replaceNode3(protocol)
 		for group, stored := range s.storedTotals() {
 			stream := must(fs.ReadFile(streams, fmt.Sprint(group)))
 			var answer []byte
