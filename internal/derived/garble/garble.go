@@ -122,7 +122,8 @@ func (w *Watch) Observe(now time.Duration, r *Reading) {
 }
 
 func (w *Watch) meterOf(session uint64) *meter {
-	if w.mayWatch[session%filterBits/64]>>(session%64)&1 == 0 {
+	const fewWatched = 256 // whose map is likelier to be in the cache than the filter is
+	if len(w.watched) > fewWatched && w.mayWatch[session%filterBits/64]>>(session%64)&1 == 0 {
 		return nil
 	}
 	return w.watched[session]

@@ -175,12 +175,13 @@ func TestAWatchedMeterOutlastsThousandsThatAreForgotten(t *testing.T) {
 	observe := func(session uint64) {
 		w.Observe(0, &Reading{Session: session, Payload: []byte("no zeros here")})
 	}
-	observe(1)
-	for other := range uint64(2 * mostWatched) {
-		observe(2 + other)
-		w.Forget(2 + other)
+	const staying = 1024
+	for session := range uint64(staying + 2*mostWatched) {
+		if observe(session); session >= staying {
+			w.Forget(session)
+		}
 	}
-	if w.meterOf(1) == nil || w.mayWatch[1] != 0 {
-		t.Errorf("the meter is %v, and the filter still has %x of the others", w.meterOf(1), w.mayWatch[1])
+	if w.meterOf(1) == nil || w.mayWatch[staying/64] != 0 {
+		t.Errorf("the meter is %v, and the filter still has %x of the others", w.meterOf(1), w.mayWatch[staying/64])
 	}
 }
