@@ -7,6 +7,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/base/timing"
+	"fernmoor.example/reweave/internal/shard/kept"
 )
 
 func TestBusyNetworksLeaveANewRangeRoom(t *testing.T) {
@@ -101,3 +102,21 @@ func TestLookalikesLeaveTheFleetHalfOfTheRoom(t *testing.T) {
 }
 
 func usualLength() frame.Lengths { return frame.Lengths{frame.DefaultReadingLen} }
+
+// Its log is short enough for experiments/shardlogs to freeze.
+func TestALookalikesRoomOutlastsAnImage(t *testing.T) {
+	r := newRig(t)
+	r.put(newMeter(1, frame.Lean, 0))
+	r.leader.KeptRoom, r.leader.Lengths = 20_000, usualLength
+	var addr frame.DevAddr
+	for i := range uint64(150) {
+		stranger := inNewRange(newMeter(2+i, frame.Lean, 0))
+		addr = stranger.session.Addr
+		r.offerFrom(1+i%20, r.heard(stranger, 0, 0))
+	}
+	before, _ := kept.LookalikeBytes(&r.state.kept.View, addr)
+	r.elect()
+	if after, _ := kept.LookalikeBytes(&r.state.kept.View, addr); before == 0 || after != before {
+		t.Errorf("lookalikes took %d bytes, and now %d", before, after)
+	}
+}

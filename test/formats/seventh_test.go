@@ -234,7 +234,7 @@ func (s *site) holdOnce(round int, isDone func(*client.Subscription, *api.Readin
 // allButLast returns the offset of the last reading that a holder's first batch has in doubt.
 func allButLast(first *api.ReadingBatch) uint64 { return first.InDoubt[len(first.InDoubt)-1].To - 1 }
 
-// leaveTried leaves no joined span, which takes 4,000 of them. The shard's frozen logs have those.
+// leaveTried leaves no joined span, which takes 4,000 of them. Package consumers pins those.
 func leaveTried(s *site, round int) {
 	one := seventhMeter(round, doubted, frame.Lean)
 	s.put(one)

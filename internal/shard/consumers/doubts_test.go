@@ -152,3 +152,12 @@ func TestTheNextHolderLearnsHowFarTheDoubtsWereTried(t *testing.T) {
 		t.Error("a restore's doubts would be sent unasked")
 	}
 }
+
+// No frozen log is long enough to have joined spans.
+func TestTheJointsOfASpanAreStoredAsLevelSevenFrozeThem(t *testing.T) {
+	const stored = "\x05\x01\xac\x02\x80\x01"
+	parts := []span{{10, 15}, {16, 316}, {444, 445}}
+	if d := joined(parts); d.joints != stored || !slices.Equal(doubt{span: span{10, 445}, joints: stored}.parts(), parts) {
+		t.Errorf("the joints are %x", d.joints)
+	}
+}

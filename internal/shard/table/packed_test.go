@@ -236,3 +236,18 @@ func BenchmarkPackedRow(b *testing.B) {
 		})
 	}
 }
+
+func TestAPackedTablesIndexRestsAtUnderSixBytesARow(t *testing.T) {
+	const rows = 400_000
+	packed := NewPacked(8, First8Bytes)
+	for key := range uint64(rows) {
+		packed.Add(le.AppendUint64(nil, 1+key))
+	}
+	for range 2 {
+		packed.ShrinkToFit()
+	}
+	Tables{packed.Table}.ShrinkAnIndex()
+	if bytes := 4 * len(packed.index); bytes >= 6*rows || !Has(packed.Table, rows) {
+		t.Errorf("its index takes %d bytes", bytes)
+	}
+}
