@@ -5,7 +5,8 @@
 `Apply` runs three times for each report, and was the largest item of its cost. The rule was to replicate a field only if losing it could lose, repeat or falsify a reading, and accounts, traces and the index of senders all break it.
 So the question was how much of the followers' work could be done once, sampled, batched or put off.
 
-**None of those was built. All that followers apply is 10% of the nodes' CPU in a storm and 16% near the limit, and no part that could leave them is worth over 2 points, or 3 near the limit.** What was built saves about a twentieth of `Apply`.
+**None of those was built. All that followers apply is 10% of the nodes' CPU in a storm and 16% near the limit, and no part that could leave them is worth over 1.5 and 2.2 points.**
+What was built saves a twentieth of `Apply` in its benchmark, and a few tenths of a point with large shards. On small nodes it does not show.
 
 ## Where the state's time goes
 
@@ -41,7 +42,7 @@ Nodes this small spend more on their sockets than the main job's do. On three ma
 
 ## The levers
 
-A bound is the followers' share in the first two columns. The other figures are of `BenchmarkStorm`, with the builds running at once on the same cores, and with equal checksums of all states and feeds.
+A bound is the followers' share in the first two columns. The other figures are of `BenchmarkStorm`, with the builds running at once on the same cores. The patches leave its checksum of all states and feeds alone.
 
 | lever | gain | why it was not built |
 |---|---|---|
@@ -56,7 +57,7 @@ A bound is the followers' share in the first two columns. The other figures are 
 | Checkpoints use no Huffman code | At most 0.7 points on the three machines | It needs a rule, and writes more |
 | A build guided by the benchmark's own profile | 4% | Nodes gained nothing from that in three earlier trials |
 
-The patches are in `experiments/followers`. The second in the table is for 2366b38e, and the others for fc87558f.
+The patches are in `experiments/followers`. `looks-ahead.patch` is for 2366b38e, and the others for fc87558f.
 
 I expected most from looking ahead, since a fifth of `Apply` waits for memory in bursts. But the samples then lay on the first prefetch instruction of each call, 12.5% of them.
 My reading is that a prefetch waits for its page's translation, which in a virtual machine is most of a miss. Only requests that come together overlap those, so bursts are right.
