@@ -265,11 +265,14 @@ func (m *Mesh) Serve(from uint32, conn net.Conn) error {
 		if _, err := io.ReadFull(in, body); err != nil {
 			return err
 		}
-		if kind := Kind(head[4]); kind == 0 {
-			if l.hear(body); len(body) == clocksBytes {
+		// The mesh's own messages count only on the newest connection too. A former process's clock would pass for this one's for hours.
+		if !order.ifNewest(serial, func() {
+			if kind := Kind(head[4]); kind != 0 {
+				m.cfg.Deliver(from, kind, body)
+			} else if l.hear(body); len(body) == clocksBytes {
 				m.compareClocks()
 			}
-		} else if !order.ifNewest(serial, func() { m.cfg.Deliver(from, kind, body) }) {
+		}) {
 			return fmt.Errorf("node %d has opened a newer connection", from)
 		}
 	}

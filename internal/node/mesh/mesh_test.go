@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"fernmoor.example/reweave/internal/base/timing"
 	"fernmoor.example/reweave/internal/lab/await"
@@ -137,6 +138,33 @@ func TestNothingIsDeliveredFromAConnectionThatWasReplaced(t *testing.T) {
 	send(old, 'b')
 	if err := <-ended; err == nil || first+second != "ac" || len(got) > 0 {
 		t.Errorf("got %s%s, and %d more", first, second, len(got))
+	}
+}
+
+// A leader refuses the reports that seem too old, so it would refuse all of that peer's.
+func TestAFormerProcessesClockIsNotTakenForAPeers(t *testing.T) {
+	m := New(Config{Dial: func(context.Context, uint32) (net.Conn, error) { return nil, net.ErrClosed }, Deliver: func(uint32, Kind, []byte) {}})
+	m.SetPeers([]uint32{2})
+	defer m.SetPeers(nil)
+	connect := func() (tell func(upFor time.Duration)) {
+		near, far := net.Pipe()
+		t.Cleanup(func() { near.Close() })
+		go func() {
+			_ = m.Serve(2, far)
+			far.Close()
+		}()
+		return func(upFor time.Duration) {
+			for range 2 { // it takes the second, or hangs up, only once it has handled the first
+				_, _ = near.Write(append([]byte{1 + clocksBytes, 0, 0, 0, 0}, appendClocks(upFor, time.Now())...))
+			}
+		}
+	}
+	former := connect()
+	former(100 * time.Hour)
+	connect()(time.Second)
+	former(100 * time.Hour)
+	if age := m.cfg.Process.Now() - m.OwnTime(2, time.Second); age > time.Hour {
+		t.Errorf("what the peer has just dated seems %v old", age)
 	}
 }
 
