@@ -22,7 +22,8 @@ func (s Service) GetLabels(ctx context.Context, r *api.GetLabelsRequest) (*api.M
 	if len(r.DevEuis) > api.MaxMetersPerCall {
 		return nil, status.Errorf(codes.InvalidArgument, "%d meters are over the limit of %d a call", len(r.DevEuis), api.MaxMetersPerCall)
 	}
-	labels, err := s.LabelsOf(ctx, r.DevEuis)
+	const bulk = 1024 // as in an export, for which each replica that is asked would index all of its labels
+	labels, err := s.labelsOf(ctx, r.DevEuis, len(r.DevEuis) < bulk)
 	if err != nil {
 		return nil, err
 	}
@@ -40,9 +41,9 @@ func (s Service) GetLabels(ctx context.Context, r *api.GetLabelsRequest) (*api.M
 	return found, nil
 }
 
-// LabelsOf returns each meter's. It asks this node's own replica of a meter's home, or else its leader, and then any other replica.
+// labelsOf returns each meter's. It asks this node's own replica of a meter's home if that goes first, or else its leader, and then any other replica.
 // So readings wait for a home only if none of its replicas is up.
-func (n *Node) LabelsOf(ctx context.Context, euis []uint64) (_ []cold.Label, failed error) {
+func (n *Node) labelsOf(ctx context.Context, euis []uint64, ownFirst bool) (_ []cold.Label, failed error) {
 	shards, placed := n.Router.Shards().Map, n.Layout.Get().GetShards()
 	labels, unread := make([]cold.Label, len(euis)), map[int][]int{} // places in euis, by home
 	for i, eui := range euis {
@@ -60,10 +61,12 @@ func (n *Node) LabelsOf(ctx context.Context, euis []uint64) (_ []cold.Label, fai
 				return nil, status.Errorf(codes.Unavailable, "no replica of shard %d gives its meters' external ids: %s", home, status.Convert(failed).Message())
 			}
 			node := n.Router.Leader(home).Node
-			if _, err := n.Replicas.Labels(home, false); err == nil && try == 0 {
-				node = n.ID
-			} else if try > 0 {
+			if try > 0 {
 				node = nodes[try-1]
+			} else if ownFirst || !n.Router.Reachable(home) {
+				if _, err := n.Replicas.Labels(home, false); err == nil {
+					node = n.ID
+				}
 			}
 			homesAt[node] = append(homesAt[node], home)
 		}
@@ -93,9 +96,9 @@ func (n *Node) LabelsOf(ctx context.Context, euis []uint64) (_ []cold.Label, fai
 	return labels, nil
 }
 
-// LabelsForFeeds is LabelsOf, but holds up no reading of a fleet that has no labels. Homes have even shares of the meters, so any replica shows that.
+// LabelsForFeeds is labelsOf, but holds up no reading of a fleet that has no labels. Homes have even shares of the meters, so any replica shows that.
 func (n *Node) LabelsForFeeds(ctx context.Context, euis []uint64) ([]cold.Label, error) {
-	labels, err := n.LabelsOf(ctx, euis)
+	labels, err := n.labelsOf(ctx, euis, true)
 	if err != nil && !n.Replicas.AnyLabels() {
 		return nil, nil
 	}

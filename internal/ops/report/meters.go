@@ -43,7 +43,7 @@ func EachPage(ctx context.Context, registry Registry, top *api.Topology, request
 
 // eachPageAtOnce calls its functions for several shards at a time.
 func eachPageAtOnce(ctx context.Context, registry Registry, top *api.Topology, newRequest func() *api.ListMetersRequest, visit func(*api.MeterPage) error) error {
-	const shardsAtOnce = 6
+	const shardsAtOnce = 12
 	shards, ctx := errgroup.WithContext(ctx)
 	shards.SetLimit(shardsAtOnce)
 	var list func(shard, from uint32) error
