@@ -13,6 +13,9 @@ import (
 const (
 	// helpAfter is how long a round runs before waiting groups get another worker.
 	helpAfter = time.Millisecond
+	// Only a Wake or a turn's end calls for help, and in an import none may come during a turn.
+	// So for longLasts after one that took longTurn, help comes at once.
+	longTurn, longLasts = 4 * helpAfter, 200 * time.Millisecond
 	// flushAfter is how long a round may keep its output back.
 	flushAfter = 2 * time.Millisecond
 	// stuckAfter is how long no turn may begin, once every core has a worker, before those count as blocked.
@@ -42,6 +45,8 @@ type scheduler struct {
 	// helpAt is when waiting groups get another worker. It is zero if the last one has left.
 	helpAt  time.Duration
 	working int
+	// longUntil is when the last long turn ceases to count.
+	longUntil time.Duration
 	// While every core has a worker, the next is due at stuckAt.
 	stuckAt time.Duration
 	// waited is how long the last turns waited for a worker, as a moving average.
@@ -116,7 +121,7 @@ func (c *scheduler) summon() {
 	if c.next == len(c.waiting) || c.coming || c.closed {
 		return
 	}
-	if now := c.process.Now(); now < c.helpAt || c.working >= c.cores && now < c.stuckAt {
+	if now := c.process.Now(); now < c.helpAt && now >= c.longUntil || c.working >= c.cores && now < c.stuckAt {
 		return
 	}
 	c.coming = true
@@ -145,11 +150,15 @@ func (c *scheduler) round(bell chan struct{}) (listed bool) {
 		c.summon()
 		c.mu.Unlock()
 		more := s.turn()
-		if c.process.Now()-flushed > flushAfter {
+		ended := c.process.Now()
+		if ended-flushed > flushAfter {
 			c.flush()
 			flushed = c.process.Now()
 		}
 		c.mu.Lock()
+		if ended-now >= longTurn {
+			c.longUntil = ended + longLasts
+		}
 		if more {
 			s.back()
 		}
