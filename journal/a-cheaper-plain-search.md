@@ -41,6 +41,19 @@ With both changes, the eight cases of unmodified meters in [the manual](../docs/
 
 The blind search for two runs or three symbols had an elimination of its own, with a branch at each step. It now uses the decoder's vector code, as package `gauss`. That step fell from 2.4% of a score's samples to 0.9%, which is a seventh of the blind solver. Two logs gave the same readings and the same failed trials.
 
+Listing one burst's solutions also filtered and sorted its steps for each start. An index by their ends took that search from 5.7% of the samples to 4.9%, with the same candidates.
+
+## Results
+
+These are µs a report for whole nodes in a storm, with 600,000 meters and 30,000 reports a second. Three nodes and the player shared four cores of a busy machine, and each pair ran in turn. The newer program has other changes of the same day, but not the index of steps.
+
+| | release 0.7 | now | ratio of the medians | recovered, % |
+|---|---|---|---|---|
+| `plain` water readings, with the CRC | 92.9, 81.2, 86.5 | 55.2, 59.4, 59.0 | 0.68 | 84.98 to 84.99, and 84.96 to 85.06 |
+| `full`, with random payloads | 62.0, 70.4, 74.8 | 52.2, 59.7, 49.6 | 0.74 | 73.43 to 73.57, and 73.42 to 73.66 |
+
+The worst pairs are 0.73 and 0.85. **Both still gain less than water readings in `full` do.**
+
 ## What stands in the way
 
 Under `bytes`, about half of the trellis's time is now the fifth of the frames that the glance leaves, of which a third reach a chance of 99%. Nothing cheap tells those from the rest.

@@ -39,10 +39,10 @@ The figures are percentage points of all the nodes' CPU, read from the stacks th
 | A copy that is like no meter is looked up by its leader, and its sender's leader mends it | The pool, its senders and its candidates fell from 5.5 to 2.1, and the leaders took on 1.2. The pool's own lobby is gone |
 | A candidate that history foresaw is tried with that session first | With eight meters an address, candidates fell from 3.0 to 0.6, partly through the row above |
 | An early search has a price of 600 µs a find | In a storm one in five succeeds, so they stop. With alarms two in three do |
-| A crowd's far counters have a price | With 25% noise at eight meters an address they took 14. That case was not profiled again |
+| A crowd's far counters have a price | With 25% noise at eight meters an address they took 14. [Measured later](the-search-under-pressure.md#what-each-change-gains), it saves 7 |
 | A walk along recent frames keeps to one meter past 9 to 12 s | From 3.2 to 1.7 in a crowd. A narrowed crowd sends far more often at each address than a real one, so this gains less in service |
 | No second guess in a glimpse, no glimpse repeated in the pool, 160 lessons a second for 400 | About 0.3, 0.5 and 0.2 |
-| Look-ups only in the styles of frame that have been delivered | A `full` fleet's copy is read in one layout, in place of two or four. Not measured alone |
+| Look-ups only in the styles of frame that have been delivered | A `full` fleet's copy is read in one layout, in place of two or four. Measured later, it saves 0.5 in an overload |
 | In an overload, a referral's answer gets 1.3 s | The searchers fell from 20 to 12. With 400 ms, a third of their time went to copies whose answers were on their way |
 | In an overload, glimpses wait for siblings | They fell from 7.1 to 3.8 |
 | The trellis weighs a node's 16 values with vector instructions | A fifth of building the graph, or 9% of a `plain` search, with the same candidates |
