@@ -26,8 +26,10 @@ The case `flood` of `benchmarks/run.sh cliffs` has them send as much among a sto
 | Before | 133,000 | 84,000 | 7.2 s |
 | The retries alone, on a slower machine, where it had been 62,000 of 72,000 | 74,000 | 64,000 | 7.5 s |
 | Both | 142,000 | 129,000 | 6.5 s |
+| Both, at the load of the first table | 50,000 | 45,000 | 4.5 s |
 
-**The cluster no longer collapses, but the aim is missed.** The node that leads their shards stays full, and refuses other meters' reports too. The audit also lacked 22,504 clean readings. Its examples were all of the five, with the verdict `bad_tag` after a refusal had made them late.
+**The cluster no longer collapses, but the aim is missed.** One node stays full, and reports are refused. The player does not say whose: the shortfall is under the five's own 18,000 a second. The audit also lacked 22,504 and 4,164 clean readings, and its examples were all of the five.
+In the last row, refusals began after 12 s of the flood, while p99 was still 0.4 s. So the first table's 12 s were too short to show them. The likely cause is the risk budget, which frames far out of turn use up; that is not confirmed.
 Their reports still cost about a quarter of the CPU on top: comparing each frame with the copies held at its address (5%), walking the address's recent frames (4%), picking among counters (7%), retries (4%) and refits (4%).
 Giving their damaged copies a verdict at once would spare most of that, but promise 4 has each wait 4 s. Refusing them by address is untried: their frames would come back later still, and be kept.
 

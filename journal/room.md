@@ -93,6 +93,9 @@ The twelve's capacity of 438,000 was partly the player's, since they used only 0
 - **After a restart of all nodes under 18,000 stations,** every shard delivered 1.4 s after the last start, and all stations were connected after 1.8 s.
 - **Five flooding meters** [still do harm](after-an-overload.md#five-meters-at-60-of-the-capacity).
 
+`TestSlowNode` had p99s of 0.42 and 0.45 s at 133,000 reports a second, and of 1.18 and 0.61 s at 158,000 with the final code, against its limit of 2 s. A run between those refused nearly everything at 40%, with idle cores, in the minutes when the machine's disk was full.
+`TestOverload` kept 77% and 91% of its best rate, against a limit of 70%, and moved no leader.
+
 ## Two policies, again
 
 Six nodes of half a core took 83,000 reports a second for 150 s, while up to two ran at 40 or 60% for about a minute each. That is `go run ./experiments/pace -rate 28000 -duration 150s`, with two seeds, and the four runs side by side. None gave up a report.
