@@ -59,7 +59,7 @@ On the 24 machines, node 3 had about 0.7 of its peers' speed for two minutes of 
 A quarter was due back after ten quiet minutes, and every change of the topology began those afresh. Node 12's replicas moved in the storm though it followed them well, and one of those copies is what node 4 was sending.
 
 Replicas now leave only a node that has led nothing for `--dead-after`. It keeps what its speed can carry, and loses a quarter at least. Its leaders are then judged by its speed over its share.
-It gets a quarter back for each `--dead-after` without trouble, as far as its speed allows. That wait doubles with each relapse, up to 17 hours, which bounds the copying for a node whose speed hides the cause.
+It gets a quarter back for each five `--dead-after` without trouble, as far as its speed allows. That wait doubles with each relapse, up to 21 hours, which bounds the copying for a node whose speed hides the cause.
 
 ## A starved leader's groups
 
@@ -95,6 +95,14 @@ The twelve's capacity of 438,000 was partly the player's, since they used only 0
 
 `TestSlowNode` had p99s of 0.42 and 0.45 s at 133,000 reports a second, and of 1.18 and 0.61 s at 158,000 with the final code, against its limit of 2 s. A run between those refused nearly everything at 40%, with idle cores, in the minutes when the machine's disk was full.
 `TestOverload` kept 77% and 91% of its best rate, against a limit of 70%, and moved no leader.
+
+## On 24 machines again
+
+Three or four hosts at a time withheld half of their cores. Nine nodes gave up work for their CPU in the storm. No report was given up, but receipts still had spikes of 2 s, and the audit was not clean.
+
+- **One shard's verdicts came up to 21 s late.** Its replicas were on a sound node, on the empty one that was being rebuilt, and on its leader, whose host withheld 2.4 cores. That node found itself unfit, and refused readers at once, but handed over only 15 s later. The verdicts came a second after that.
+  By reading, `steward.forbearing` holds a handover for up to 10 s while an election would need a disk that has lately lagged, and a starved node's writes lag too. Its followers could not elect another without it, since one was empty. Neither is confirmed, nor why the sound follower did not serve those readers. The next step is a simulation of a starved leader beside an empty member.
+- **Replicas flapped.** A quarter then came back after one `--dead-after`, which met the host's next busy spell. Shares changed 21 times in 17 minutes, and that shard had moved to two of the worst machines just before the storm. So the wait is now five times that, which has not been run on such machines.
 
 ## Two policies, again
 

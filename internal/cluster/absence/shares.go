@@ -11,7 +11,7 @@ import (
 )
 
 // Following costs a node as much as leading, so one that can lead nothing is in part absent. After as long as a silent node is given, it keeps
-// only the replicas that its speed can carry, and loses a quarter at least. It gets a quarter back for each such time without trouble, as far as its
+// only the replicas that its speed can carry, and loses a quarter at least. It gets a quarter back for each wellFor such times without trouble, as far as its
 // speed allows. Copying costs the others too, so that wait doubles each time that it must give some up again. Leaders make up the difference.
 
 // spell is what is remembered of a node's pace.
@@ -25,8 +25,8 @@ type spell struct {
 	relapses int
 }
 
-// mostRelapses makes the longest wait about a day, by default.
-const mostRelapses = 10
+// wellFor outlasts the usual pause between a busy host's spells. mostRelapses makes the longest wait about a day, by default.
+const wellFor, mostRelapses = 5, 8
 
 func (j *Judge) seePaces(before *api.Topology, passed time.Duration) {
 	var speeds []float64
@@ -76,7 +76,7 @@ func (j *Judge) reshare() *api.Node {
 		case n.State != active:
 		case j.now-s.notSlow >= j.deadAfter && len(topology.Active(j.top)) > topology.NodesNeeded(j.top):
 			share = max(min(share-1, carried), 1)
-		case j.now-s.notWell >= j.deadAfter<<s.relapses && share < carried:
+		case j.now-s.notWell >= (wellFor*j.deadAfter)<<s.relapses && share < carried:
 			share++
 		}
 		if share == topology.Share(n) {

@@ -44,7 +44,7 @@ func TestANodeThatStaysSlowLosesReplicasAndTheCopyingEnds(t *testing.T) {
 			t.Errorf("%q: a light load gave it replicas that it has no speed for", zones)
 		}
 		clear(c.speeds)
-		if c.pass(3 * time.Minute); c.shardsOn(1) != whole {
+		if c.pass(11 * time.Minute); c.shardsOn(1) != whole {
 			t.Errorf("%q: well again, it holds %d of its %d", zones, c.shardsOn(1), whole)
 		}
 	}
@@ -86,6 +86,9 @@ func TestOtherChangesDoNotPutOffANodesReplicas(t *testing.T) {
 	c := newCluster(t, 3, "      ")
 	whole := c.shardsOn(1)
 	c.top = topology.Spare(c.top, 1, 1)
+	if c.pass(4 * time.Minute); c.shardsOn(1) == whole {
+		t.Error("a pause of four minutes in its trouble brought them back")
+	}
 	for range 3 {
 		c.top = proto.CloneOf(c.top)
 		c.pass(30 * time.Second)
