@@ -51,7 +51,8 @@ func note(met *atomic.Bool) {
 func (w *Worker) askNeighbours(c *Copy) {
 	byShard, shards := map[int][]uint32{}, w.cfg.Shards()
 	for addr := range neighbours(c.addr, c.plain, int(c.Report.SF())) {
-		byShard[shards.OfAddr(addr)] = append(byShard[shards.OfAddr(addr)], uint32(addr))
+		number := shards.OfAddr(addr)
+		byShard[number] = append(byShard[number], uint32(addr))
 	}
 	for _, number := range slices.Sorted(maps.Keys(byShard)) {
 		stray := w.stray(c)

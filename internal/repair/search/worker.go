@@ -161,6 +161,9 @@ func (w *Worker) giveBack() {
 func (w *Worker) search(effort repair.Effort) (likely bool) {
 	layout, unsure := w.layout()
 	if w.lane == newRangeLane {
+		if !w.blind && !w.match.Found() && w.earlyTags.has(w.copy) { // it has had no Full search, and no sibling has explained it
+			w.seekNear(w.voters[0])
+		}
 		if !w.affordable() {
 			return false
 		}
@@ -173,9 +176,6 @@ func (w *Worker) search(effort repair.Effort) (likely bool) {
 	w.readAs(layout)
 	if effort == repair.Quick {
 		w.putOff = w.identify()
-	}
-	if w.first() && !w.putOff && !w.blind && !w.match.Found() && w.earlyTags.has(w.copy) { // it will get no Full search
-		w.seekNear(w.voters[0])
 	}
 	if w.putOff || !w.blind && !identified(w.match, w.referred) || !w.affordable() {
 		return false
