@@ -40,7 +40,7 @@ With one of six nodes killed after 5 s, 0.7 recovered 99.08% of 7,645 readings w
 ## On sixteen machines
 
 Sixteen machines with 270M meters took 45 µs a report in a regional storm, and three with the same load each took 27. I had expected the lists to be much of that. **They were 0.5% of the CPU, or 0.2 µs.** On 24 machines, release 0.7's lists had been 0.95%.
-What grew was the work on copies that had waited in vain.
+What grew was the work on copies that reach the search with the wrong address.
 
 | µs a report | three | sixteen |
 |---|---|---|
@@ -53,10 +53,23 @@ What grew was the work on copies that had waited in vain.
 | Checking clean frames and siblings, likewise | 1.1 | 2.0 |
 | All of the leader and the search | 4.1 | 9.9 |
 
-An advertised copy's answer takes four or five pulses: the list goes to a replica, the referral to its leader, the frame through the log, and the verdict back. The lobby waited 400 ms. By the time that it spent on copies whose wait had ended, I reckon that most answers came later. Each such copy was compared with the eight strangers at its wrong address under 28 counters, and then searched blind.
+An advertised copy's answer takes four or five pulses: the list goes to a replica, the referral to its leader, the frame through the log, and the verdict back. The lobby waited 400 ms. By the time that it spent on copies whose wait had ended, I reckoned that most answers came later. Each such copy was compared with the eight strangers at its wrong address under 28 counters, and then searched blind.
 It now waits 1.3 s. The far counters had also escaped their price whenever one of the eight had a bookmark, and no longer do. The sift reads bookmarks only if a copy may lie elsewhere, and the glimpses fetch their sessions together.
 
-The first two aim at about 2.5 µs and the others at 0.3. One machine cannot show that: on six small nodes the answers came in time, and those items did not move. With a node killed they recovered 99.07% before and 99.05% after, of 41,000.
+I expected 2.5 µs from the first two. **A later run on 24 machines did not bear that out.** These are percentages of the CPU, and the two runs had other hosts and other changes too.
+
+| | sixteen, before | 24, after | three, before and after |
+|---|---|---|---|
+| The lists | 0.5 | 0.6 | 0 |
+| The lobby | 1.1 | 0.7 | 0.6, 0.4 |
+| The pool, blind searches and their candidates | 6.3 | 6.6 | 1.5, 1.7 |
+| The sift | 2.9 | 1.7 | 1.1, 0.6 |
+| All of the leader and the search | 21.9 | 18.7 | 15.0, 11.4 |
+
+The far counters still took 1.5, through their priced branch, so they find enough to pay. The candidates were also tried with counters below their meters' next, which means that some reports were late or out of order.
+My guess is now that these are mostly copies which no node knows, and that they cost more because each address has eight meters, and not because there are more nodes. Counting the lobby's outcomes on separate machines would settle it.
+
+The longer wait stays, since four or five pulses of 100 ms exceed the old one. Six small nodes, with one killed, recovered 99.07% before and 99.05% after, of 41,000.
 A copy that no node knows is now searched 0.9 s later in a large cluster.
 
 ## Why the lists still go to a cover
@@ -66,4 +79,4 @@ A copy that no node knows is now searched 0.9 s later in a large cluster.
 | Solve the checks for one burst over the address, and send the copy to that shard alone | I built it. In 1.1 µs it gave the address of 31% of such copies under `bytes`, 26% under `mixed` and 43% under `symbols`, and a wrong one for 1% at most. A whole Quick search gives 34, 33 and 49% (`go run ./experiments/aim`). That would save a third of 0.2 µs, so it was dropped |
 | Partition the index by fingerprint | Still the only one that does not grow, and not built. Each reading would send six changes to two or three nodes, which I reckon at 40 to 55 bytes a report. In that storm the lists are about 45 on 24 nodes. All nodes would also have to agree on their masks |
 
-So the lists still grow, by about 0.014 µs a report for each node in a regional storm, and 3.5 times that in a storm at every station.
+So the lists still grow, by about 0.01 µs a report for each node in a regional storm. A storm at every station has 3.5 times the copies.
