@@ -82,6 +82,7 @@ The leader no longer imported `stats`, so the compiler did not inline an iterato
 **The aim of 4.5 GB at 27M meters is missed.** With 4M water meters after two readings, one node's live heap was 986 MB in release 0.7 and 1,009 MB at 2366b38e.
 Packed rows took 5 bytes a meter more, which is [the room for a third reading](a-cold-apply.md#room-in-a-traces-slot), and ledgers and spilled rows took less.
 The directory's index now rests at 1.4 cells a row, for 1.75. That saves 1.4 bytes a meter, and leaves about 3 more than 0.7 has until the fleet's third reading.
+The large arrays then took 760 MB, for 768 before and 739 in release 0.7, but the whole live heap took 1,016 MB, with more in buffers. The nodes peaked at 1.72 GB, against 1.57 before and 0.7's 2.16. These are one run each.
 
 The last run at 27M peaked at 5.75 GB, against 0.7's 5.87, before traces had that room. So I expect about 5.8 GB, and have not measured it.
 
