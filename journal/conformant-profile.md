@@ -76,7 +76,7 @@ Only the MIC covers FCtrl and FOpts. The first design believed a header that loo
 
 | way out | why not, or why |
 |---|---|
-| Recover only frames whose MIC is whole | It gives up every collision that reaches the frame's end. |
+| Recover only frames whose MIC is whole | It gives up every collision that reaches the frame's end, and recovers 42% of `day`. |
 | Deliver the reading, and write out no standard frame | The network server would miss those readings, and would not acknowledge them. |
 | **The tag covers FCtrl, if the application knows it** | Semtech's LoRaMac-node shows all that its `Send` makes FCtrl from, as we read in its source. A modem's application can tell from its downlinks for most uplinks. An application that is unsure says so, and gets the first row. |
 
@@ -97,18 +97,20 @@ An application that states wrong flags breaks the format, as an encoder of `full
 | `day`, FOpts in every uplink | 39.3 |
 | `day`, random payloads | 10.6 |
 
-The aim of 90 is above the bound. Of the misses, 11 points have under 40 bits of evidence, about 1 has a damaged address, and 2 have too much surprise for their evidence.
+[Later changes](the-last-point.md) added 0.2. The aim of 90 is above the bound. Of the misses, 11 points have under 40 bits of evidence, about 1 has a damaged address, and 2 have too much surprise for their evidence.
 A lost reading takes about 0.35 ms of search, as a `plain` one does, and three times a `full` one's.
 
 Three nodes, of which one was killed, took 12,000 readings in `storm` with noise, FOpts and retransmissions. They recovered 94.7%, with a clean audit.
 
 ## What is left
 
-- A clean frame is still judged by its MIC alone, and so shares `plain`'s budget and waits. Its tag could end those, but a wrong fleet key must not stop clean frames.
+- A clean frame is still judged by its MIC alone, and so shares `plain`'s budget and waits. Its tag could end those.
 - The list takes bytes to be independent. With no prediction it therefore cannot try the values of one wrong symbol, which is why random payloads gain so little.
 - The received CRC is not used, except by `plain`'s search for meters with no model.
-- `pilot` has no row for this profile. With one, it said 62.3% where the truth was 63.1, but 83.8 where it was 77.1, with damage that follows the signal. We have not traced that, so the row is left out.
+- `pilot` said 82.7% for this profile where the truth was 77.1. To fit a mask to a longer frame it put the clean bytes before any burst that they would have split, which moved most damage away from the tag. It now takes the nearer side, and says 79.4 to 79.9. On `day` it is 5 points high, as for `full`.
 
 ## A tester's find
 
-`meters correct` gave a conformant reading with its tag, if the line that it was given had no profile, as those from the manual's SQL had not. It now goes by the length of the payload that was delivered, or else by the registration.
+`meters correct` gave a conformant reading with its tag, if the line that it was given had no profile, as those from the manual's SQL had not. It now checks the tag.
+
+A second tester found three faults in the first check of clean frames' tags. Frames that had waited for a fleet key stayed until their meters sent again, so a new leader now reviews them. A meter that left the profile in the registry first got readings with their tags, so a tag is now looked for under any registration. And a meter whose new, untagged readings were 8 bytes longer stayed in doubt for good, so a registered length never waits.

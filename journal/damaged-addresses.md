@@ -17,6 +17,7 @@ These are points gained on the fitting half, with most clean lines dropped. Each
 At first any address within 8 bits of the shown one was referred. For `full`, the strangers among those cost wholly rewritten readings 0.14 points and 30% more failed trials. Within 6 bits, and only in a fleet that sends version 3, that loss is gone and the gain stays.
 
 We had expected the address's neighbours to find half, since half of such addresses have one wrong symbol. They found a sixth, and we have not traced why.
+[A cheaper way to ask them](the-last-point.md) was built later.
 A third fingerprint would cost every clean reading an entry in the index, and was not built.
 
 ## What bounds version 3
