@@ -100,3 +100,33 @@ Ids still triple the nodes' CPU in an import, to 28 µs a meter. Each is three r
 - A first reading got no cheaper by these changes. In a short profile of the earlier readings, no function of `table` or `sessions` that serves them had over 2%.
 - Every replica hashes each session's id, and the node that takes the call does so too: 4% of the CPU. To send it would add 24 bytes a meter.
 - The node that takes a call decodes and packs each meter, for 9% of the CPU. A packed form in the public API would spare that.
+
+## The idle quarter again
+
+**It is still there, and an import still takes half of 0.7's time.** Three runs in turn took 29.3, 28.2 and 28.3 s, against 55.6, 55.0 and 51.3. The nodes used 9.5 to 10.0 µs a meter, and wrote 355 bytes for each.
+
+I sampled each node's threads every 15 ms. For 60% of the time over four are runnable, and for 6% none is, with the rest spread evenly between. So the work comes in waves. All three nodes are equally idle, and the loader uses 0.45 cores. Each row is a single run.
+
+| guess | test | cores in use, of 4 |
+|---|---|---|
+| | 16M meters, with two clusters on the machine | 3.0 |
+| Too few calls. A node worked on at most six, which had spoilt the earlier trials too | 24, 36 and 48 calls, with that limit raised | 2.9 to 3.3 |
+| Collapsing huge pages holds the lock on the memory map | None are collapsed | 2.8 |
+| | 27M meters, with up to 48 calls from here on | 3.0 |
+| A round gets more workers only when a group is woken, and nothing is during a long turn | Help comes at once after a turn of 4 ms | 2.95 and 3.1 |
+| Too few threads | And always the most | 3.0 |
+| The lock again | And no hurried collapsing | 3.1 |
+| The disk | The nodes' files in memory | 3.1 |
+
+Only the change to the workers was kept, for 3% at best. More calls gave nothing at full size, and are in [experiments/importwindow](../experiments/importwindow/window.patch). On single cores, leaders changed only at the start, and growing the indexes took 2.4% of the CPU, in turns of up to 0.3 s that all shards have together.
+What remains to try is a trace of one call across the three nodes. Without any idle time, the import would take 0.39 of 0.7's.
+
+## The two that got slower
+
+| 1M meters with ids, on three nodes of one core, s | 0.7, as above | before | now |
+|---|---|---|---|
+| `meters export` | 2.1 | 3.2 | 2.2 |
+| A rebuild | 2.0 | 4.0 to 5.6, as above | 2.1, 2.3 |
+
+An export asked each node in turn for labels, so all three replicas of a shard indexed theirs. It now asks the leaders, for twelve shards at once. And a node whose log falls idle after an import checkpoints it, so a rebuild gets snapshots.
+`restore` and a rebuild have still not been timed at 27M.

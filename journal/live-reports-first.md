@@ -55,3 +55,39 @@ Those differ by less than 0.7's own runs do.
 - **A slow node slows more than its share.** Each shard has its own line, so the others pass it for 0.6 s. But a spool is read in order and has reports of all shards, so in the end the slowest leader sets the pace, until its shards move.
 
 With one of the small nodes killed a third of the way through, the pace stayed at 40,000 a second, live p99 was 509 ms, and the audit was clean.
+
+## The second round
+
+### A short outage left no bookmarks
+
+On small nodes the backlog recovered a whole point less than live traffic. These runs have 200,000 meters and 25 minutes of outage, with one seed, and count the lost among 13,383 readings with no clean copy.
+
+| | lost |
+|---|---|
+| Next to no live traffic, so that nothing is overtaken | 189 |
+| Live traffic that overtakes about half of the meters | 329 |
+| The same, with the index's annex no longer waiting for the fit's spare time. That was my first guess, and was taken out again | 346 |
+| The same, and a late held copy tells a shard of the backlog | 187 and 181, and 188 with a node killed |
+
+A reading that passes only one or two counters leaves a bookmark only while the shard has a backlog, since most such gaps are losses on the air. The shard learned of one when a reading was overtaken. But stations replay in the order in which meters send, so a fifth of the fleet had sent live before that happened.
+
+### The pace
+
+A node's rate now begins at 50 reports a second for each station, and [waiting groups get a worker at once](a-faster-import.md#the-idle-quarter-again) while turns are long. Neither was timed by itself. The command above ran three times in turn, with the same settings, and every audit was clean. The host withheld some cores in the third pair.
+
+| | 0.7 | new |
+|---|---|---|
+| Cleared in, s | 51.6, 41.7, 58.6 | 23.4, 22.0, 26.6 |
+| CPU for a report, µs | 32.7, 28.3, 33.5 | 20.9, 19.4, 21.7 |
+| The limit: the run's reports at that cost on 12 full cores, s | 40, 32, 42 | 21, 19, 22 |
+| Half and all of the stations had finished, s, in the first run | 51.3, 51.6 | 23.3, 23.4 |
+| Cores of a node in use once the pace had risen, of 4 | 3.1 to 3.3 | 3.4 to 3.7 |
+| Live delivery's p99, ms | 306, 250, 902 | 608, 413, 586 |
+| The load generator's own lateness at p99, ms | 9, 10, 655 | 360, 166, 348 |
+| Recovered of the backlog, % | 95.9, 96.1, 95.6 | 98.62, 98.62, 98.63 |
+| Recovered of live traffic, % | 95.9, 95.9, 95.9 | 98.50, 98.50, 98.51 |
+| Second passes afterwards, s | Not done in 12 | 7.9, 6.4, 6.9 |
+
+- **That is 1.9 to 2.2 times the pace of 0.7, where 2.9 was the goal.** The cores are 90% full, so it needs a report of about 15 µs. In a profile at this size, applying entries on three replicas was 48% of the nodes' CPU, and the rest of the groups' turns 15%.
+- **Live p99 is under 500 ms only while the load generator is on time.** In three other runs, before the change to the workers, it was 14 to 86 ms late, and p99 was 277 to 350 ms. Two of those had `--memory-gb 60`, which puts its collector off. One of them had a window of 100 ms, and the lowest p99. The host was too uneven to judge that window's pace.
+- **`drain-pace.sh` of the study has not passed.** It needs seven cores, and had five. It drained at 57% of the nodes' capacity, against 80%, with the load generator 1.1 s late. Its passes took 9 s.

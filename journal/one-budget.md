@@ -79,3 +79,22 @@ The first 2.7 s are the start and the first fit, which do not grow with the flee
 
 The guard keeps a sixteenth of the memory for a storm, and then counted the storm again in what a node uses. It allowed a rebuild just before a storm that it refused during one, though both end in the same state.
 It now leaves out what has been added while the sessions stayed the same, up to that sixteenth. A larger surge still puts the rebuild off. This is tested with the figures of the run on twelve machines, and was not run at that size again.
+
+## Consumers that are behind, again
+
+**Heartbeats.** With 200 slow consumers, reading took 3% of the nodes, and the heartbeats of their 2,400 waiting streams most of another 18%. The Go client judges a node by its connection, and the API allows a stream 2 s of silence.
+So once over 16 connections wait, one stream of each keeps the beat, and the others send once a second. To thin them all would have the client ask for the topology after each 300 ms of silence, which costs more.
+
+These are three nodes of 0.6 cores, which take 128,000 reports a second in an overload. Each row is one run of 30 s, with a clean audit.
+
+| consumers | reports a second | refused | receipts' p99 in the worst 3 s |
+|---|---|---|---|
+| 200 slow ones, before | 77,000 | 78,494 | 8.1 s |
+| 200 slow ones, now | 77,000 | None, in two runs | 1.2 s in the first |
+| The same, with a node killed | 50,000 | None | 1.1 s |
+| 8 at full speed | 77,000 | None | 0.76 s |
+
+The last row is the study's `readers-first.sh` on smaller nodes, and meets its bounds. The script itself needs seven cores. On five it refused nothing, but failed: its readers starved the load generator, which fell 8 s behind while the nodes were calm.
+
+**A stream that came back far behind could stay so,** if spare time was less than its feed's growth takes to read. To exempt any stream that gains ground would let 200 of them cost as much as 200 live ones.
+So the streams that are behind in a feed share twice its growth, and the nearest to the end goes first. That has a test, and was part of all the runs above.

@@ -48,6 +48,28 @@ func TestABlockedTurnHoldsUpNoOtherGroup(t *testing.T) {
 	}
 }
 
+func TestAfterALongTurnNoGroupWaitsForAWakeToGetAWorker(t *testing.T) {
+	const cores, takes = 4, 5 * longTurn
+	var turns int
+	w := virtual.NewWorld(1)
+	p := w.NewProcess()
+	c := newScheduler(p, cores, func() {})
+	var slots []*slot
+	for range cores {
+		s := c.slot(func() bool { loop.Sleep(t.Context(), p, takes); turns++; return true })
+		s.open()
+		slots = append(slots, s)
+	}
+	slots[0].Wake()
+	w.Run(2*takes, nil)
+	for _, s := range slots {
+		p.After(0, s.Wake)
+	}
+	if w.Run(takes+helpAfter, nil); turns != 1+cores {
+		t.Errorf("%d of %d turns ran side by side", turns-1, cores)
+	}
+}
+
 func TestThereIsAWorkerForEachCoreUnlessTheyAreStuck(t *testing.T) {
 	const cores, groups = 2, 20
 	for turnTakes, want := range map[time.Duration]int{stuckAfter / 2: cores, time.Minute: groups} {
