@@ -36,6 +36,9 @@ Write barriers added another 0.9 µs, within those rows. So most of the growth f
 
 The longer pulse adds up to 28 ms to a clean reading's wait, and more to a rebuilt one's. So it is not taken while a forwarder feeds a network server, and `--pulse 72ms` keeps the old one. It needs level 7, since a node of release 0.7 would fall out of step.
 
+A later run of 24 machines had all of these, on hosts that withheld much of their time. Its nodes had less load and fewer meters, and second passes took 23% of its profile against 9%, so the shares are no fair pair.
+The collector fell from 5.4% to 2.8%, write barriers from 2.0% to 1.1%, and the scavenger from 0.55% to 0.01%. Stations' sockets were 6.4%, against 8.0% on three machines beside it. The mesh was 4.7% against 2.3%.
+
 ## Not built
 
 | idea | why not |
