@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/base/timing"
+	"fernmoor.example/reweave/internal/cluster/quorum"
 )
 
 // A leader behind a full queue is never silent, however old its messages are, and its peers' news of that waits in the
@@ -18,7 +19,8 @@ type choke struct {
 	lasted  ticks
 }
 
-// tickChoked counts while a majority could do better, and the queue has grown nearly as fast as time has passed.
+// tickChoked counts while the others could elect a better leader, and the queue has grown nearly as fast as time has passed.
+// A follower with no leader serves no consumers, so it must not give one up for an election that cannot be won.
 // A leader whose link is only a little too thin hands over by itself, and its load would fill the next one's too.
 func (s *steward) tickChoked() {
 	c := s.core
@@ -27,11 +29,12 @@ func (s *steward) tickChoked() {
 		s.choke = choke{clearAt: c.now}
 		return
 	}
-	quick := func(id NodeID) bool {
-		return id == c.opts.ID || !c.env.Lost(id) && trip(id) < timing.Fresh && !s.starved(id)
+	quick := func(id NodeID) (quorum.Trust, bool) {
+		trust, _ := c.rollCall.reachable(id)
+		return trust, id == c.opts.ID || !c.env.Lost(id) && trip(id) < timing.Fresh && !s.starved(id)
 	}
 	passed := time.Duration(c.now-s.choke.clearAt) * TickInterval
-	if s.choke.lasted++; trip(leader) < max(timing.Patience, passed*3/4) && !s.starved(leader) || !c.members.Majority(quick) {
+	if s.choke.lasted++; trip(leader) < max(timing.Patience, passed*3/4) && !s.starved(leader) || !c.members.Elects(quick) {
 		s.choke.lasted = 0
 	}
 }

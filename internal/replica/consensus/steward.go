@@ -21,12 +21,13 @@ func (s *steward) settled() bool {
 }
 
 // betterLeader returns the voter that should lead in place of this one, if any.
+// A starved leader does not forbear: its writes lag for want of CPU, and waiting only prolongs that.
 func (s *steward) betterLeader() NodeID {
 	c := s.core
 	wanted := s.view().Wanted()
 	leave := c.shedding || c.disk.stalled() || !slices.Contains(wanted, c.opts.ID)
 	if !leave && (c.preferred == 0 || c.preferred == c.opts.ID || !c.relieved && !s.settled()) ||
-		c.now < c.nextHandover || !c.members.Elects(c.rollCall.present) || s.forbearing() {
+		c.now < c.nextHandover || !c.members.Elects(c.rollCall.present) || s.forbearing() && !s.starved(c.opts.ID) {
 		return 0
 	}
 	if c.rollCall.usable(c.preferred) && slices.Contains(wanted, c.preferred) {

@@ -55,6 +55,8 @@ type node struct {
 	// crawl, if not 0, replaces fsync. The node's other groups then keep the disk busy too.
 	crawl                     time.Duration
 	shedding, full, overgrown bool
+	// starved says that all nodes know it to lack the CPU to lead.
+	starved bool
 	// backlogged says that the disk has no time for the machine's own files.
 	backlogged bool
 	// damaged says that some of those files are.
@@ -144,6 +146,7 @@ func (n *node) begin(stored consensus.Stored) {
 	opts := consensus.Options{ID: n.id, Seed: n.Uint64(), Process: n.process, Spread: uint32(len(n.nodes)), TailBytes: 1 << 10, KeepVote: n.keepVote, Loading: l.unloaded != nil}
 	opts.GivesUp, opts.Fork = func() bool { return n.givesUp }, n.fork
 	opts.Absentee, opts.TakenEra = n.absentee, func(bool) uint64 { return n.takenEra }
+	opts.RoundTrip, opts.Starved = func(id) time.Duration { return 0 }, func(node id) bool { return n.node(node).starved }
 	if n.pledge != nil {
 		opts.Pledge = new(must(consensus.ParsePledge(n.pledge)))
 	}
