@@ -101,8 +101,23 @@ The twelve's capacity of 438,000 was partly the player's, since they used only 0
 Three or four hosts at a time withheld half of their cores. Nine nodes gave up work for their CPU in the storm. No report was given up, but receipts still had spikes of 2 s, and the audit was not clean.
 
 - **One shard's verdicts came up to 21 s late.** Its replicas were on a sound node, on the empty one that was being rebuilt, and on its leader, whose host withheld 2.4 cores. That node found itself unfit, and refused readers at once, but handed over only 15 s later. The verdicts came a second after that.
-  By reading, `steward.forbearing` holds a handover for up to 10 s while an election would need a disk that has lately lagged, and a starved node's writes lag too. Its followers could not elect another without it, since one was empty. Neither is confirmed, nor why the sound follower did not serve those readers. The next step is a simulation of a starved leader beside an empty member.
+  [The causes](#a-starved-leader-beside-an-empty-voter) are mended.
 - **Replicas flapped.** A quarter then came back after one `--dead-after`, which met the host's next busy spell. Shares changed 21 times in 17 minutes, and that shard had moved to two of the worst machines just before the storm. So the wait is now five times that, which has not been run on such machines.
+
+## A starved leader beside an empty voter
+
+The first guess was that the late handover had held the verdicts up. The log of reads shows otherwise: one reader had the verdicts by 22:41:18.7 that another got at 22:41:34.8, and the shard went on committing.
+But the sound follower ended each stream within 2.4 s as unavailable, while the starved leader refused readers and the third voter was empty.
+
+| cause | change | test |
+|---|---|---|
+| A follower gave up a starved leader whenever most voters were quick. It counted the empty one, whose vote cannot elect. So it lost its leader at each tick, followed it again with each message, and was seldom current. | It gives a leader up only if the quick voters could win an election. | `TestFollowerKeepsAStarvedLeaderThatItCannotReplace` |
+| The leader's starved writes lagged, and every election needed its disk. So it put off the handover for 200 ticks, and a starved process misses ticks. | A starved leader does not forbear. | `TestStarvedLeaderHandsOverBesideAnEmptyVoter` |
+
+Each test fails without its change. Both changes decide only when an election is tried, and never who can win it. The logs do not record forbearing, so the second cause rests on the simulation and on the 15 s. Neither has been run on such machines again.
+
+That run also logged nine times that a record could not be read back, since it had been released. A group learns of a release only at its next tick, and its leader may look for a lagging member's entries in between.
+They are applied, so they count as compacted, and the member gets the snapshot that it would have got a tick later.
 
 ## Two policies, again
 
