@@ -29,7 +29,8 @@ The case `flood` of `benchmarks/run.sh cliffs` has them send as much among a sto
 | Both, at the load of the first table | 50,000 | 45,000 | 4.5 s |
 
 **The cluster no longer collapses, but the aim is missed.** One node stays full, and reports are refused. The player does not say whose: the shortfall is under the five's own 18,000 a second. The audit also lacked 22,504 and 4,164 clean readings, and its examples were all of the five.
-In the last row, refusals began after 12 s of the flood, while p99 was still 0.4 s. So the first table's 12 s were too short to show them. The likely cause is the risk budget, which frames far out of turn use up; that is not confirmed.
+In the last row, refusals began after 12 s of the flood, while p99 was still 0.4 s. So the first table's 12 s were too short to show them. The likely cause is the risk budget, which frames far out of turn use up.
+One shard shows that with no shortage of CPU, in `TestAFloodingMetersCleanFramesAreTakenAndDelivered`: a meter sends 10,000 frames at that rate, and a copy of each comes 2,000 counters late. With a 96th of the budget, 1,379 copies were refused for want of it. 100 acknowledged frames had no reading 10 s later, and all had one after five minutes.
 Their reports still cost about a quarter of the CPU on top: comparing each frame with the copies held at its address (5%), walking the address's recent frames (4%), picking among counters (7%), retries (4%) and refits (4%).
 Giving their damaged copies a verdict at once would spare most of that, but promise 4 has each wait 4 s. Refusing them by address is untried: their frames would come back later still, and be kept.
 
