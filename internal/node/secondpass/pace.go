@@ -13,8 +13,8 @@ import (
 
 // searchKeepsUp reports whether the search would do its best for a report. One that is pressed cuts corners, or sheds it.
 func (w *Worker) searchKeepsUp() bool {
-	const usualWait = 50 * time.Millisecond
-	return w.Level() < admit.Defer && w.Pool.Wait() < usualWait
+	const usualWait, usualPassWait = 50 * time.Millisecond, time.Second
+	return w.Level() < admit.Defer && w.Pool.Wait() < usualWait && w.Pool.PassWait() < usualPassWait
 }
 
 // awaitSearch reports whether this node's search can soon take some more reports, and returns when it can.

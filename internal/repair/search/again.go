@@ -26,6 +26,9 @@ func (p *Pool) DroppedAgain() uint64 { return p.droppedAgain.Load() }
 // SearchedAgain returns all the time that the searches of second passes have taken.
 func (p *Pool) SearchedAgain() time.Duration { return time.Duration(p.searchedAgain.Load()) }
 
+// PassWait returns how late their next longer search was, when a worker last looked.
+func (p *Pool) PassWait() time.Duration { return time.Duration(p.passWait.Load()) }
+
 // renews reports whether a copy is news although the pool still has one with the same bytes, which was searched
 // before its keys came. It is not if it would take the place of one that knows the meters at its address, and does not itself.
 func (c *Copy) renews(earlier *Copy) bool {

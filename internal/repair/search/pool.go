@@ -128,6 +128,7 @@ type Pool struct {
 	searching     atomic.Bool
 	droppedAgain  atomic.Uint64
 	searchedAgain atomic.Int64
+	passWait      atomic.Int64
 	earshot       earshot.Map
 	unusual       unusualTables
 	prices        prices

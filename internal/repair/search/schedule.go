@@ -25,9 +25,12 @@ const (
 	// blindLane has the Quick searches that were put off, since history knew no sender or the copy may be explained.
 	// A referral makes most of them needless, and the rest seldom succeed.
 	blindLane
-	goodLane  // Full searches that succeed often
-	poorLane  // those on one copy with few checks
-	faintLane // and those from no known meter, which are mostly noise
+	goodLane // Full searches that succeed often
+	poorLane // those on one copy with few checks
+	// These two have a second pass's longer searches. Their cost shows only after their wait, and live ones must not queue behind them.
+	passPlainLane
+	passLane
+	faintLane // Full searches of copies from no known meter, which are mostly noise
 	// soonLane runs the start of those with a known sender early, while CPU and tag trials allow, and enough succeed. If many
 	// readings have surprises, its finds set the 99th percentile. The rest has most of their time, which a sibling usually saves, so only a meter that listens gets it early.
 	soonLane
@@ -45,14 +48,16 @@ var lanes = [laneCount]struct {
 	effort        repair.Effort
 	wait, maxLate time.Duration
 }{
-	quickLane: {repair.Quick, 0, maxQuickLate},
-	plainLane: {repair.Full, plainWait, maxLate},
-	blindLane: {repair.Quick, patience, maxQuickLate},
-	goodLane:  {repair.Full, patience, maxLate},
-	poorLane:  {repair.Full, patience, maxLate},
-	faintLane: {repair.Full, patience, maxLate},
-	soonLane:  {repair.Full, 80 * time.Millisecond, maxLate},
-	eagerLane: {repair.Full, 20 * time.Millisecond, maxLate},
+	quickLane:     {repair.Quick, 0, maxQuickLate},
+	plainLane:     {repair.Full, plainWait, maxLate},
+	blindLane:     {repair.Quick, patience, maxQuickLate},
+	goodLane:      {repair.Full, patience, maxLate},
+	poorLane:      {repair.Full, patience, maxLate},
+	passPlainLane: {repair.Full, plainWait, maxLate},
+	passLane:      {repair.Full, patience, maxLate},
+	faintLane:     {repair.Full, patience, maxLate},
+	soonLane:      {repair.Full, 80 * time.Millisecond, maxLate},
+	eagerLane:     {repair.Full, 20 * time.Millisecond, maxLate},
 	// A crowded index keeps likely noise for no longer than patience.
 	newRangeLane: {repair.Quick, patience * 3 / 4, maxLate},
 }
@@ -101,7 +106,21 @@ func (s *schedule) init(cfg Config, x *index, places int) {
 	}
 }
 
+// laneOf returns the lane in which a group waits for a kind of search.
+func laneOf(g *group, l lane) lane {
+	switch {
+	case l == quickLane || slices.ContainsFunc(g.copies, func(c *Copy) bool { return !c.again() }):
+		return l
+	case l == plainLane:
+		return passPlainLane
+	case l == goodLane, l == poorLane:
+		return passLane
+	}
+	return l
+}
+
 func (s *schedule) add(g *group, l lane, now time.Duration) {
+	l = laneOf(g, l)
 	if slices.ContainsFunc(g.copies, func(c *Copy) bool { return c.queued&(1<<l) != 0 }) || !g.worthSearching() {
 		return
 	}
@@ -177,6 +196,9 @@ func (s *schedule) next(now time.Duration, review func(*Copy, lane)) (job, bool)
 					if s.cfg.Level() == admit.Calm && slices.ContainsFunc(g.copies, (*Copy).spare) {
 						effort = repair.Deep
 					}
+				}
+				if l == passPlainLane {
+					l = plainLane
 				}
 				return job{copy: c, lane: l, effort: effort, brief: brief, due: now - late}, true
 			}

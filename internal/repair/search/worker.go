@@ -116,6 +116,7 @@ func (w *Worker) exchange() {
 	w.giveBack()
 	w.readInbox(now)
 	w.wait.Store(int64(max(w.schedule.lag(quickLane, now), w.hand.lag(now))))
+	w.passWait.Store(int64(max(w.schedule.lag(passPlainLane, now), w.schedule.lag(passLane, now))))
 	w.sendStrays(now)
 	w.partMixed(now)
 	w.learn(now)
