@@ -9,28 +9,30 @@ Models did all of this, on one busy machine. The run had the 271 scripts of earl
 | `spool-never-synced` | Passed | **Broken.** With no forwarder, a power cut lost the frames that the network server had missed. | [Mended](../one-sender-of-late-frames.md#the-frames-that-no-forwarder-gets), and passes as written. |
 | `hours-ignore-servers-spool` | Passed | **Broken,** for the same reason. An outage of 72 s lost 6,174 frames, while `status` promised 360 s. | Mended. It passes as written, but only because `status` now says 0 hours. With the outage held at 72 s, the 4 MB spool lost 3,176 frames, and `status` had said so beforehand. |
 | `dead-connection-stops-http` | Passed | **Broken.** A batch that had timed out was halved on the same dead connection. | [Mended](../bugs/dead-connection-stops-http.md), and passes as written. |
-| `second-pass-floods-the-search` | Passed | It judges a fixed rate, which spare time has replaced. | Its adapted copy **fails on contended cores**: see below. |
+| `second-pass-floods-the-search` | Passed | It judges a fixed rate, which spare time has replaced. Its adapted copy showed that passes **did delay live repairs**. | Mended, and that copy passes: see below. |
 | `reboot-strands-a-cold-backlog`, `noise-builds-unused-tables` | Failed | They are known issues. | The same. |
 | `emptied-shard-leaks-erased-backlog`, `lost-machine-doubts-seconds`, `standby-takes-over-as-server-returns` | Could not run | As then. | [The copies for 0.7](../bugs/adapted-scripts-0.7.patch) pass. |
 | `handover-before-upgrade-takes-reports` | Could not run | It upgrades from release 0.5. | It passes from 0.7. |
 
-[One patch](../bugs/adapted-scripts-0.8.patch) has the two new adaptations. **No second reader has checked them.** The whole set was not run again after the fixes, but eight more scripts near them were, and passed.
+[One patch](../bugs/adapted-scripts-0.8.patch) has the two new adaptations. **No second reader has checked them.** The whole set was not run again after the fixes, but seven more scripts near them were, and passed.
 
 ## A second pass on contended cores
 
 The adapted script fails if any live reading is not repaired within 4 s, or if reports are searched three times over. It fails on db888d70, where the bug was found. Three nodes each take themselves to have two cores.
 
-| cores for all three | program | live readings not repaired in time, of 2,000 |
-|---|---|---|
-| Three | This tree | 0, 0, and of 2,500, 343 and 0 |
-| Three | With queues of their own for a pass's longer searches | 0, 0, 0 |
-| Two | This tree | 60, 0 |
-| Two | With those queues | 1,202, 10, 0, 0 |
-| Two, beside a busy loop | With those queues | 17, 39 |
-| Two, beside a busy loop | Release 0.7 | 0 |
+A pass's longer searches shared their queues with live ones, and their cost shows only after their wait for siblings. They now have queues of their own behind the live ones, and a pass holds back while those are a second late.
 
-Other work ran on the machine at idle priority during the worst runs. Our guess was that live searches queue behind a pass's. They do, but separate queues did not end the misses, so we left them out.
-In the two runs with the loop, the nodes rose only to the level Batch, and nearly all of the missing readings had not come at all by the end.
+| script | cores for all three nodes | live readings not repaired in time, before | after |
+|---|---|---|---|
+| First form | Three | 343 and 0 of 2,500; 0 and 0 of 2,000 | 0, 0 and 0 |
+| First form | Two | 60 and 0 of 2,000 | 1,202, 10, 0 and 0 |
+| First form | Two, beside a busy loop | 49 of 1,500 (release 0.7: 0 of 2,000) | 17 and 39 of 2,000 |
+| **Last form** | Two, beside a busy loop | **27 and 89 of 1,500** | **0 and 0** |
+
+The first form nearly made us drop the fix. Its misses never came at all, and in the one run whose metrics we read, they were just the searches that had no received CRC. A node trusts a station's CRCs only after three clean frames on that connection, and the script's stations sent none by then.
+We infer that stations had moved to other nodes, and that the 1,202 had that cause too. The last form sends clean frames, as real stations do, and its misses were all merely late in the run that we followed.
+
+A contended node still sheds some hundreds of a pass's searches, and the pass repeats those pages. Its reports were searched 1.6 to 2.7 times each.
 
 ## The last tester's leads
 
@@ -43,7 +45,7 @@ In the two runs with the loop, the nodes rose only to the level Batch, and nearl
 
 ## Other forms of the field's finds
 
-Of 25 files that are not plain UTF-8, such as archives, encrypted files and a database, `meters import` read the one in UTF-16 with its mark, and refused the rest. It called 17 of them not text. Two with a binary tail had bad rows, and five had no header. One made-up RTF file, which has bare carriage returns, was blamed on those.
+Of 27 files that are not plain UTF-8, such as archives, encrypted files and a database, `meters import` read the one in UTF-16 with its mark, and refused the rest. It called 18 of them not text. Two with a binary tail had bad rows, and five had no header. One made-up RTF file, which has bare carriage returns, was blamed on those.
 `frame tag-keys` had a reader of its own, which blamed a compressed list on its first EUI. It now shares the import's. The other six kinds were only read again.
 
 ## New seeds
