@@ -218,6 +218,8 @@ static void compact(struct reweave_frame *out, const struct reweave_session *s, 
     }
 }
 
+/* REWEAVE_NO_FULL saves about 1,000 bytes of flash and 1,100 of stack. It is off, since a meter then
+ * cannot send the full profile. Define it if yours never will. See journal/frame-version-3.md. */
 #ifdef REWEAVE_NO_SPREAD /* which leaves out full too */
 #define LAST_PROFILE REWEAVE_STRONG
 #else

@@ -324,6 +324,7 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [fine-print-of-formats-and-history](runs/fine-print-of-formats-and-history.md) | Finer rules of formats and history. |
 | [fine-print-of-forwarders-and-meters](runs/fine-print-of-forwarders-and-meters.md) | Finer rules of forwarders and meters. |
 | [check-of-speed-and-features-0.8](runs/check-of-speed-and-features-0.8.md) | A check of the tests and pages that the speed work and the features changed. |
+| [check-of-the-layout-and-level-7](runs/check-of-the-layout-and-level-7.md) | A model's reading of the page on architecture, the changed tests, the new switches and five fixes. |
 | [speed-and-features-0.8](runs/testers/speed-and-features-0.8.md) | What a tester, a model, found in the speed work and the features of 0.8, and what held. |
 
 ## Bugs
