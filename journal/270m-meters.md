@@ -51,9 +51,52 @@ What the idle cores waited for was not traced. The load machines end together be
 
 Not run: 16 and 12 nodes, three nodes for comparison, and a load that breaks it. The machines' disks were half full, so 12 nodes need larger ones.
 
-## The next questions
+## The later questions
 
 Do 16 nodes carry the same load, and if not, what gives way? How does a report's cost on many nodes differ from that on three with the same load each, by profile? And at what load do 24 nodes break?
+
+## Sixteen nodes
+
+**They did not carry the load.** This is one run of 2366b38e, with twelve load machines of 8 cores. Node 1 was killed after 60 s and rebuilt, and node 9 was halved at 170 s.
+The stations gave up 1.4% of the reports, and 94.5% were recovered at the load machine that I read. Receipts passed 1 s before either fault, and took minutes at the end. Verdicts were late.
+
+Two nodes were under 5% idle throughout, and kept four leaders each, while four others were 20 to 30% idle. Their shards refused reports, and drained at one node's pace after the load had ended. They were only a little slower than their peers, so by the rule of that time they gave up nothing. [That rule has changed](room.md), and sixteen have not run since.
+
+## Twenty-four again, on bad hosts
+
+This is one run of b9a8d928, with the same faults. The hosts withheld 12% of the cores on average, and **half or more from three or four nodes at any time**. Six load machines were themselves 0.1 to 22 s late at p99, so only the six others say anything of waits.
+
+| | must | measured |
+|---|---|---|
+| Reports given up | None | None |
+| Refused at first | Under 0.5% | 0.07% |
+| Recovered within 10 s | 98% | 98.3%, at the eleven load machines that had finished |
+| Receipts at p99, in each 5 s | 1 s | **Missed.** At the steadiest machine, 57 of 61 intervals were under, and the worst took 2.1 s |
+| CPU for a report | 1.15 times that of three machines | **52 µs against 42.** One of the three's load machines was starved too. On better hosts, 16 took 46 against 27 |
+| The audit | Clean | No reading was wrong, repeated or lost. **One shard's verdicts came up to 21 s late.** [That is mended](room.md), and has not run on machines since |
+
+| % of the nodes' cores | 16: filling | 16: the storm | 24: filling | 24: the storm | 24: the minute after |
+|---|---|---|---|---|---|
+| It took, s | 554 | Paced | 530 | Paced | |
+| Half, 90% and all of the load machines had finished, s | 554, 554, 554 | | 528, 529, 530 | | |
+| The node's own code | 52 | 51 | 42 | 40 | 14 |
+| Its system calls | 9 | 13 | 9 | 10 | 4 |
+| The network's work, and the rest | 5 | 14 | 6 | 12 | 5 |
+| Idle while the disk works | 1 | 1 | 2 | 1 | 0 |
+| Withheld by the host | 3 | 6 | 7 | 12 | 12 |
+| Idle otherwise | 30 | 15 | 34 | 25 | 65 |
+| Idle on the busiest and on the freest machine | 13, 51 | 3, 33 | 19, 44 | 10, 33 | 6, 83 |
+| A node's most memory, GB | 10.0 | 12.0 | 8.5 | 10.1 | 9.8 |
+
+- **Second passes are the largest waste.** Unpacking old blocks of the feeds took 10.6 of the 56 µs in a profile from before either fault, and the logs show rounds that worked for 13 s to search one report. Three minutes after the storm, 402 passes were owed. Rounds were lost whenever a leader moved, and the logs have 2,238 lines on elections.
+- A node logged 2 MB, where it had logged 68.
+
+### The load that breaks it
+
+The same nodes were then offered 2.2M reports a second for 40 s. The steady load machines had all of theirs taken within about 2 s for 25 s. Then a few shards fell behind and refused 4% of the reports as unavailable, receipts took 16 s, and recovery fell to 96.7%.
+Nothing was wrong, repeated or lost. Most load machines could not keep up with this load, so the cluster had somewhat less than that. What breaks is still a few shards, whose slow nodes cannot hand their work to full peers.
+
+Twelve nodes have not been tried. They need more disk than these machines have.
 
 ## What status calls cost
 

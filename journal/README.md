@@ -188,6 +188,14 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [priced-searches](priced-searches.md) | Searches pay their way in finds, a key stream sifts an address's meters, and noise waits in a lobby. |
 | [wanted-by-a-cover](wanted-by-a-cover.md) | Lists of wanted copies go to nodes that cover all shards. |
 | [a-cheaper-apply](a-cheaper-apply.md) | The index is kept within `Apply`. There is no second path for usual readings, and a leader does not pack for its followers. |
+| [the-followers-work](the-followers-work.md) | Where the state's time and memory go, and what sparing the followers could gain. |
+| [what-a-pulse-costs](what-a-pulse-costs.md) | Where a normal day's CPU goes, and what each change to moving bytes gained. |
+| [a-pulse-for-many-nodes](a-pulse-for-many-nodes.md) | What grows with a cluster, and the longer pulse. |
+| [the-search-under-pressure](the-search-under-pressure.md) | What the leader and the search still cost, and what stands in the way of less. |
+| [a-cheaper-plain-search](a-cheaper-plain-search.md) | A glance and a price for `plain` frames, and a faster blind search. |
+| [the-last-point](the-last-point.md) | What version 3 and `conformant` still miss, and their bounds. |
+| [room](room.md) | Why a full node gives work to peers with room, whatever its speed. |
+| [second-passes-at-scale](second-passes-at-scale.md) | Why second passes waited on 24 machines. |
 | [a-cold-apply](a-cold-apply.md) | What each change to `Apply`, traces and fits gains, and why the accounts stay replicated. |
 | [a-faster-import](a-faster-import.md) | Where an import's time and bytes went. |
 | [fewer-threads-and-receipts](fewer-threads-and-receipts.md) | What moving and storing bytes costs, and why receipts still go in every pulse. |
@@ -226,7 +234,7 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [pacing-backlogs](pacing-backlogs.md) | The cluster gives stations turns. |
 | [a-pace-for-the-network-server](a-pace-for-the-network-server.md) | A network server gets frames at a fixed pace, and a spool at what is spare. |
 | [one-sender-of-late-frames](one-sender-of-late-frames.md) | The forwarder owns every frame that a network server has missed. |
-| [270m-meters](270m-meters.md) | Twenty-four nodes carry 270M meters through a rebuild and a slow node, but miss the limit on receipts. |
+| [270m-meters](270m-meters.md) | Twenty-four nodes carry 270M meters but miss the limit on receipts, and sixteen did not carry them. |
 | [the-layout](the-layout.md) | Which package and type owns what, and how each move was checked. |
 | [where-to-send-a-crew](where-to-send-a-crew.md) | Each gateway is judged against the median one, and no acknowledgement silences a loss for good. |
 | [a-bridge-to-basics-station](a-bridge-to-basics-station.md) | A server allows a gateway one connection, so a bridge holds it for the agent and the forwarder. |
@@ -324,6 +332,8 @@ The history between 6157d417 and 3315c11d was lost, though its code was not, so 
 | [fine-print-of-formats-and-history](runs/fine-print-of-formats-and-history.md) | Finer rules of formats and history. |
 | [fine-print-of-forwarders-and-meters](runs/fine-print-of-forwarders-and-meters.md) | Finer rules of forwarders and meters. |
 | [check-of-speed-and-features-0.8](runs/check-of-speed-and-features-0.8.md) | A check of the tests and pages that the speed work and the features changed. |
+| [finds-of-release-0.8](runs/finds-of-release-0.8.md) | The testers' scripts, run on the way to 0.8. |
+| [third-tester-0.8](runs/third-tester-0.8.md) | A third outside test of 0.8: five finds, and 21 records under faults. |
 | [check-of-the-layout-and-level-7](runs/check-of-the-layout-and-level-7.md) | A model's reading of the page on architecture, the changed tests, the new switches and five fixes. |
 | [speed-and-features-0.8](runs/testers/speed-and-features-0.8.md) | What a tester, a model, found in the speed work and the features of 0.8, and what held. |
 

@@ -1,5 +1,26 @@
 # Where the main job's time goes
 
+## A report's cost, against release 0.7
+
+`METERS=2000000 SMALL_METERS=3000000 DURATION=20s CASES="main crowded overload" benchmarks/run.sh cost` ran on an idle machine of 32 cores, three times for each program in turn. All 36 audits were clean. The two pairs of columns are of different machines and players.
+
+| | goal | 0.7 | 7266baf9 | 0.7 | 3fad94dd |
+|---|---|---|---|---|---|
+| The main job, µs | 0.6 | 45.7, 43.2, 37.6 | 27.6, 26.6, 27.4 (0.63) | 43.1, 39.7, 40.1 | 31.0, 34.7, 34.2 (**0.85**) |
+| Eight meters at an address, µs | 0.45 | 60.2, 54.2, 53.6 | 30.9, 29.5, 30.6 (0.56) | 53.2, 56.0, 57.6 | 32.6, 34.7, 35.3 (**0.62**) |
+| Overload, thousands a second | 1.6 | 323, 461, 411 | 545, 579, 482 (1.33) | 402, 426, 396 | 497, 451, 501 (**1.24**) |
+| The main job's recovery, % | | 99.03 to 99.06 | 99.17 to 99.21 | 99.04 to 99.06 | 99.21 to 99.24 |
+| The overload's, % | | 42, 59, 58 | 74, 80, 73 | 54, 57, 57 | 67, 70, 74 |
+| Delivery at p99, ms | No worse | 178 to 186 | 160 to 162 | 181 to 186 | 160 to 164 |
+| Failover, ms | No worse | 302, 244, 215 | 240, 241, 247 | 280, 274, 245 | 197, 323, 271 |
+
+**Every ratio misses its goal, and the later ones are worse.** That does not seem to be a regression. Side by side on a third machine, under the later player, 7266baf9 took 31.8 µs and 99b8bb7c 32.8, in one run each.
+The later player waits for the import's second pass before the load. So the earlier figures of 0.7 probably included that pass, and 0.63 flattered this release. The machine also differed, and I did not separate the two.
+
+In that third pair, 6.6% of the CPU of both still went to unpacking old blocks, probably for second passes, with peaks at the start and 6 s after the kill. That is the next thing to trace. The work between the two commits gained nothing on this load.
+
+At full size, one run of 99b8bb7c with seed 96101 imported 27M meters in 30.8 s and took the earlier readings in 89.0 s. In the storm it recovered 99.2% with a clean audit, at 26.1 µs a report and 5.83 GB a node. Receipts took 66 ms, and 133 at p99. Deliveries took 57 and 154.
+
 ## An import
 
     go run ./experiments/timetable benchmarks/run.sh import
