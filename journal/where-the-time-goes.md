@@ -19,7 +19,28 @@ The later player waits for the import's second pass before the load. So the earl
 
 In that third pair, 6.6% of the CPU of both still went to unpacking old blocks, probably for second passes, with peaks at the start and 6 s after the kill. That is the next thing to trace. The work between the two commits gained nothing on this load.
 
-At full size, one run of 99b8bb7c with seed 96101 imported 27M meters in 30.8 s and took the earlier readings in 89.0 s. In the storm it recovered 99.2% with a clean audit, at 26.1 µs a report and 5.83 GB a node. Receipts took 66 ms, and 133 at p99. Deliveries took 57 and 154.
+## The main job at full size
+
+This is one run of 99b8bb7c with seed 96102 and `--history-bytes 1GB`, on a rented machine of 32 cores, by [the usual method](#how-it-was-measured). [An earlier commit's table](#release-08) is below, and the limits are that table's.
+
+| | import | earlier readings | settling | the storm |
+|---|---|---|---|---|
+| It took, s | 37.3 | 106.1 | 4.2 | 37.4 |
+| The limit, s | 1.3 | 6.6 | | 37 |
+| Times the limit | 29 | 16 | | 1.01, but 14 to 29 in CPU |
+| Half, 90% and all of the replicas had finished, s | 37.1, 37.1, 37.1 | 106.0, 106.0, 106.0 | | 36.4, 36.9, 36.9 |
+| Computing, % of the living nodes' cores | 56 | 63 | 6 | 16 |
+| Allocating, collecting and page faults, % | 17 | 5 | 2 | 1 |
+| Sending and receiving, % | 3 | 2 | 8 | 4 |
+| In the file system, and in Go's scheduler, % | 2, 2 | 3, 1 | 0, 1 | 1, 1 |
+| Idle, % | 20 | 26 | 83 | 77 |
+| Of that, while the disk worked, and withheld by the host | 2, 5 | 17, 2 | 3, 9 | 1, 2 |
+| The busiest packages, % | `table` 20, `commandpb` 6, `sessions` 5 | `predict` 8, `table` 7, `shard` 6 | | 1 each for `infer`, `leader`, `table` and `frame` |
+| Written to disk, and sent, GB | 9.7, 6.5 | 50.8, 17.0 | 0, 0 | 1.7, 1.6 |
+| The disk was busy, % of the time | 31 | 77 | 36 | 11 |
+
+There is no long tail. The earlier readings now wait for the disk that all three nodes share. A receipt took 70 ms, and 135 at p99. A delivery took 59 and 155, and the failover 325.
+It recovered 99.23% with a clean audit, at 28.7 µs a report and 5.83 GB a node. Another run, with seed 96101 on another machine, recovered 99.2% at 26.1 µs, and imported in 30.8 s.
 
 ## An import
 
